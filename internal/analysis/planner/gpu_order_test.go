@@ -50,6 +50,20 @@ func TestGPUs_AgentsKeepTheirEndpointsIfThePoolsHoldTheTown(t *testing.T) {
 	require.Less(t, simulateTrace(t, trace, config).MissCount, int64(2*trace.AgentCount))
 }
 
+func TestGPUs_AShortLookaheadKeepsUpWithTheBestLockstep(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	// The pools hold about half of the town, so a fixed order would never hit.
+	trace, config := loadGPUTown(t, 900_000, "agents.generate.count=1400", "lookahead=2")
+	plan, err := BuildGPUPlan(t.Context(), trace,
+		Options{Config: config, SlotCounts: []int{config.SlotCount}, Lookaheads: []int{1, 2}}, []int{2})
+	require.NoError(t, err)
+	forecasts := plan.Forecasts[0].Lookaheads
+	require.Equal(t, plan.Forecasts[0].WallSeconds, forecasts[1].WallSeconds)
+	require.Less(t, forecasts[0].WallSeconds, 1.1*forecasts[0].BestLockstepSeconds)
+	require.Less(t, forecasts[1].WallSeconds, forecasts[1].BestLockstepSeconds)
+}
+
 func TestGPUs_PlansRefuseAPilotWhoseCallsExceedThePool(t *testing.T) {
 	_, config := loadGPUTown(t, 8192, "agents.generate.count=1", "steps=1")
 	options := Options{Config: config, SlotCounts: []int{1}, IsRecorded: true}

@@ -129,7 +129,11 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		controller.hangs.observeSuccess(now, seconds, mean.Value)
 		throttle.observeSuccess(now, &end, mean.Value, controller.hangs.answeredCount)
 		if end.IsStartTimeKnown && controller.fixedCount == 0 {
-			controller.batch.observeSuccess(now, &end, seconds)
+			controller.batch.observeSuccess(now, &end, seconds, window.hasQueue && window.isSaturated)
+			// A probe lowers goodput, for which the window would blame its own cut.
+			if controller.batch.isProbing && window.restoredLimit > 0 {
+				window.restoredLimit, window.settlingCount = 0, float64(end.RunningCount)
+			}
 		}
 	case end.HasTimedOut:
 		isHung := window.isHung(&end, mean.Value)

@@ -63,9 +63,13 @@ type End struct {
 	IsStepFailure bool
 	// HasPrefixCache is set if the call's run has measured a prefix cache, which queued calls would evict.
 	HasPrefixCache bool
+	// MayHavePrefixCache is set until the run has ruled out a cache, which a long queue can hide.
+	MayHavePrefixCache bool
 	// These say whether the response reports cached tokens, and with HasPrefixCache, whether
 	// it lacks the prefix that a recent call of its agent had left.
 	HasCachedTokens, WasEvicted bool
+	// ExcludesEviction is set if the server reports cached tokens, and the call hit or was its agent's first.
+	ExcludesEviction bool
 	// OutputTokenCount is 0 unless the response reports it.
 	OutputTokenCount float64
 }

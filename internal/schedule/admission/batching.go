@@ -65,8 +65,8 @@ func newBatchLimit() *batchLimit { return &batchLimit{} }
 // getWindow returns the calls for each endpoint, or +Inf.
 func (limit *batchLimit) getWindow() float64 { return cmp.Or(limit.window, math.Inf(1)) }
 
-func (limit *batchLimit) observeSuccess(now time.Duration, end *End, seconds float64) {
-	limit.observeCache(end)
+func (limit *batchLimit) observeSuccess(now time.Duration, end *End, seconds float64, hasQueue bool) {
+	limit.observeCache(end, hasQueue)
 	if limit.window == 0 || end.StartTime < limit.changeTime {
 		return
 	}
@@ -102,8 +102,14 @@ func (limit *batchLimit) observeSuccess(now time.Duration, end *End, seconds flo
 }
 
 // observeCache starts the limit at the first evidence of a cache, and ends it once no run has had any for long.
-func (limit *batchLimit) observeCache(end *End) {
-	switch hasCache := end.HasPrefixCache || end.HasCachedTokens; {
+// A queue can evict every prefix and so hide a cache. It counts as evidence until the run has ruled one out.
+func (limit *batchLimit) observeCache(end *End, hasQueue bool) {
+	isSlowed := hasQueue || limit.isProbing ||
+		limit.window > 0 && limit.recent.logTime.Value > limit.logBaseTime-math.Log(probeLoad)
+	hasCache := end.HasPrefixCache || end.HasCachedTokens || end.MayHavePrefixCache && isSlowed
+	switch {
+	case limit.window == 0 && end.ExcludesEviction && end.RunningCount < InitialWindow:
+		// Probes would gain nothing, and would cost a small town a large part of its run.
 	case hasCache && limit.window == 0:
 		limit.window = max(InitialWindow, float64(end.RunningCount))
 		limit.recent.evictedShare = numeric.RunningMean{Value: highEvictedShare, SampleCount: batchMemory}
@@ -119,10 +125,19 @@ func (limit *batchLimit) observeCache(end *End) {
 func (limit *batchLimit) finishRound(now time.Duration) {
 	round, recent, wasProbing := limit.round, &limit.recent, limit.isProbing
 	limit.round = batchMeans{}
+	// A barrier or a throttle that leaves the window half empty says nothing about the endpoint's goodput.
+	if limit.roundCount > 0 && !wasProbing && 2*round.getConcurrency() < limit.window &&
+		round.logRate.Value < recent.logRate.Value {
+		return
+	}
 	limit.roundCount++
-	// A probe that has lost no goodput was itself overloaded.
+	// A probe that has lost no goodput was itself overloaded. With few calls, that is more often noise.
+	minProbeWindow := InitialWindow / 4.0
+	if limit.roundCount <= batchMemory {
+		minProbeWindow = 1
+	}
 	needsFewerCalls := limit.roundCount == 1 ||
-		wasProbing && round.logRate.Value > recent.logRate.Value+math.Log(probeLoad)/2 && limit.window > InitialWindow/4
+		wasProbing && round.logRate.Value > recent.logRate.Value+math.Log(probeLoad)/2 && limit.window > minProbeWindow
 	if wasProbing {
 		limit.logBaseTime, recent.logTime = round.logTime.Value, numeric.RunningMean{}
 		limit.nextProbeRound = limit.roundCount + min(batchMemory*limit.roundCount, maxProbeInterval)

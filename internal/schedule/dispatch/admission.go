@@ -51,9 +51,10 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		Snapshot: call.snapshot, StartTime: call.startTime, IsStartTimeKnown: call.isStartTimeKnown,
 		RunningCount: endpoint.RunningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
 		HasPrefixCache: run.ready.ReliesOnCache(), ModelLatency: report.GetModelLatency(),
-		OutputTokenCount: report.GetUsage()[pb.CompletionTokensUsage],
+		OutputTokenCount: report.GetUsage()[pb.CompletionTokensUsage], MayHavePrefixCache: run.ready.MayHaveCache(),
 	}
-	end.HasCachedTokens = report.GetUsage()["cached_tokens"] > 0
+	end.HasCachedTokens = report.GetUsage()[pb.CachedTokensUsage] > 0
+	end.ExcludesEviction = call.measurement.ExcludesEviction(report)
 	if end.HasPrefixCache {
 		end.WasEvicted = run.ready.WasEvicted(call.measurement, report)
 	}

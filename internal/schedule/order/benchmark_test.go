@@ -14,7 +14,7 @@ func BenchmarkBlockQueue(b *testing.B) {
 	queue.AddBlock(block{1, 2, 1, nil}, 0)
 	pushStep := func() {
 		lastUse--
-		queue.Push(world.AgentStep{Step: 2}, world.Position{}, lastUse-random.Int64N(agentCount))
+		queue.Push(world.AgentStep{Step: 2}, world.Position{}, lastUse-random.Int64N(agentCount), 1)
 	}
 	for range agentCount {
 		pushStep()

@@ -2,6 +2,7 @@ package order
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"outstep/internal/cpucache"
@@ -27,9 +28,10 @@ type block struct {
 // into blocks, and a sweep along a space-filling curve takes each area through a whole block before it enters
 // the next area. journal/temporal-blocking.md compares the alternatives.
 //
-// Within a block, the warm steps go first: those of agents that the sweep has reached.
+// Within a block, the warm steps go first: those of agents that the sweep has reached, or that are still cached.
 // Of these the most recently used agent goes first, since under LRU it is cached if any is. A cold
-// step starts only if no warm one is ready, so no more agents are active than the slots need.
+// step starts only if no warm one is ready, so no more agents are active than the slots need. A block of one
+// step is thus a lockstep that reverses its order at each barrier.
 //
 // A block has finitely many steps, and those of later blocks never precede them. So no step starves, and an
 // area that falls behind gets every slot that it can use. The zero value has no block.
@@ -55,11 +57,17 @@ func (queue *blockQueue) GetLastStep() world.Step {
 
 // Push adds a step that is at most GetLastStep. One that precedes a block belongs to it.
 // lastUse grows with the time of the agent's latest call, and is 0 if none is known.
-func (queue *blockQueue) Push(step world.AgentStep, position world.Position, lastUse int64) {
+// From minCachedUse on, which is positive, an agent is probably still cached.
+func (queue *blockQueue) Push(step world.AgentStep, position world.Position, lastUse, minCachedUse int64) {
 	owner := queue.blocks[slices.IndexFunc(queue.blocks, func(other block) bool { return other.lastStep >= step.Step })]
-	rank := -lastUse
-	// An agent that passed firstStep before the block began must also wait for the sweep.
-	if step.Step <= owner.firstStep || lastUse < owner.startTick {
+	var rank int64
+	switch {
+	case lastUse >= minCachedUse, step.Step > owner.firstStep && lastUse >= owner.startTick:
+		rank = -lastUse
+	case owner.firstStep == owner.lastStep:
+		// No step of the block depends on another, and the cache may be larger than minCachedUse assumes.
+		rank = math.MaxInt64 - lastUse
+	default: // An agent that passed firstStep before the block began must also wait for the sweep.
 		rank = owner.sweep.getRank(position)
 	}
 	queue.entries.push(entry{step, rank, owner.lastStep})
@@ -77,6 +85,13 @@ func (queue *blockQueue) HasRecentStep(minUse int64) bool {
 func (queue *blockQueue) IsInterior(step world.Step) bool {
 	return slices.ContainsFunc(queue.blocks, func(other block) bool {
 		return other.firstStep < step && step <= other.lastStep
+	})
+}
+
+// ContinuesBlock reports whether step is in a block in which its agent has had a call, at lastUse.
+func (queue *blockQueue) ContinuesBlock(step world.Step, lastUse int64) bool {
+	return slices.ContainsFunc(queue.blocks, func(other block) bool {
+		return other.firstStep < step && step <= other.lastStep && lastUse > other.startTick
 	})
 }
 

@@ -38,6 +38,8 @@ func TestBlockQueue_MatchesASortedList(t *testing.T) {
 				return -1
 			case b.isWarm:
 				return 1
+			case blocks[a.blockNumber][0] == blocks[a.blockNumber][1]:
+				return cmp.Compare(b.lastUse, a.lastUse)
 			}
 			return cmp.Compare(sweep.getRank(a.position), sweep.getRank(b.position))
 		}
@@ -47,7 +49,7 @@ func TestBlockQueue_MatchesASortedList(t *testing.T) {
 					lowestClock += world.Step(rapid.IntRange(0, int(queue.GetLastStep()-lowestClock)).Draw(t, "steps"))
 				}
 				firstStep := queue.GetLastStep() + world.Step(rapid.IntRange(1, 3).Draw(t, "gap"))
-				lastStep := firstStep + world.Step(rapid.IntRange(1, 4).Draw(t, "depth"))
+				lastStep := firstStep + world.Step(rapid.IntRange(0, 4).Draw(t, "depth"))
 				queue.AddBlock(block{firstStep, lastStep, 1, sweep}, lowestClock)
 				blocks = append(blocks, [2]world.Step{firstStep, lastStep})
 			},
@@ -64,8 +66,9 @@ func TestBlockQueue_MatchesASortedList(t *testing.T) {
 					lastUse:     rapid.Int64Range(0, 9).Draw(t, "last_use"),
 					blockNumber: slices.IndexFunc(blocks, func(steps [2]world.Step) bool { return step <= steps[1] }),
 				}
-				added.isWarm = added.lastUse > 0 && step > blocks[added.blockNumber][0]
-				queue.Push(added.AgentStep, added.position, added.lastUse)
+				const minCachedUse = 7
+				added.isWarm = added.lastUse >= minCachedUse || added.lastUse > 0 && step > blocks[added.blockNumber][0]
+				queue.Push(added.AgentStep, added.position, added.lastUse, minCachedUse)
 				expected = append(expected, added)
 			},
 			"pop": func(t *rapid.T) {

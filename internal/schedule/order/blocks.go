@@ -13,15 +13,43 @@ func (queue *Queue) ReliesOnCache() bool {
 	return queue.allowsBlocks && queue.sampler.getGain() >= minCacheGain
 }
 
+// assumesCache is true in lockstep, where pairs are rare and serving a cache delays no snapshot.
+// A large run keeps its order by cell.
+func (queue *Queue) assumesCache() bool {
+	return queue.allowsBlocks && queue.rules.MaxSkew == 1 && queue.config.AgentCount < minGridAgentCount &&
+		queue.sampler.trial.callCount >= minCallsBeforeTrial && queue.hasSlowModel()
+}
+
+// needsSingleStepBlock reports whether to start a step's cached agents first. A trial compares with the plain order.
+func (queue *Queue) needsSingleStepBlock() bool {
+	return queue.assumesCache() || queue.ReliesOnCache() && queue.sampler.trial.lastStep == 0
+}
+
+// MayHaveCache is true until a trial has ruled out a cache, and during each later trial.
+func (queue *Queue) MayHaveCache() bool {
+	trial := &queue.sampler.trial
+	return queue.allowsBlocks && queue.hasSlowModel() &&
+		(trial.dueCallCount == 0 || trial.lastStep > 0)
+}
+
+// hasSlowModel reports whether calls spend most of their time in a server that may run a language model.
+func (queue *Queue) hasSlowModel() bool {
+	latency := queue.movePacer.modelLatency.Value
+	return latency == 0 || latency >= max(float64(minTrialLatency), queue.movePacer.otherOverhead.Value)
+}
+
 // needsTrial reports whether calls spend most of their time in a server whose cache the pairs may understate.
 func (queue *Queue) needsTrial() bool {
-	estimator, latency := &queue.sampler.estimator, queue.movePacer.modelLatency.Value
 	routes := queue.config.Routes
 	mayBatch := routes.HasSaturatedRoute() || routes.List()[0].GetLimits().IsFixed || queue.sampler.omitsCachedTokens
 	return mayBatch && !queue.sampler.reportsCachedTokens &&
 		queue.sampler.trial.isDue(queue.config.AgentCount) &&
-		(latency == 0 || latency >= max(float64(minTrialLatency), queue.movePacer.otherOverhead.Value)) &&
-		!estimator.HasCachedTokens() && depthPerGain*estimator.GetGain() < float64(queue.rules.MaxSkew/2)
+		queue.hasSlowModel() && !queue.sampler.arePairsConclusive()
+}
+
+// arePairsConclusive reports whether a trial would add nothing to the pairs. Token counts measure a cache exactly.
+func (sampler *gainSampler) arePairsConclusive() bool {
+	return sampler.estimator.HasCachedTokens() || sampler.estimator.GetGain() >= minCacheGain
 }
 
 // chooseTrialDepth needs a deep block while the window adapts, or after a trial has failed, because
@@ -39,8 +67,8 @@ func (queue *Queue) chooseBlockDepth(firstStep world.Step) world.Step {
 	if gain == 0 && queue.needsTrial() {
 		gain = float64(queue.chooseTrialDepth(firstStep)-1) / depthPerGain // the inverse of chooseDepth
 	}
-	if trial := &queue.sampler.trial; trial.lastStep > 0 && queue.sampler.estimator.HasCachedTokens() {
-		*trial = blockTrial{callCount: trial.callCount} // Token counts measure the cache exactly.
+	if trial := &queue.sampler.trial; trial.lastStep > 0 && queue.sampler.arePairsConclusive() {
+		*trial = blockTrial{callCount: trial.callCount}
 	}
 	if gain == 0 || !queue.allowsBlocks || queue.sampler.trial.lastStep > 0 {
 		return 1
@@ -56,7 +84,7 @@ func (queue *Queue) startBlock(first world.AgentStep, depth world.Step) {
 	sweep := newSweep(queue.rules, depth, queue.config.AgentCount, queue.board.GetState)
 	added := block{firstStep: first.Step, lastStep: first.Step + depth - 1, startTick: queue.tick, sweep: sweep}
 	queue.blocks.AddBlock(added, queue.board.GetLowestClock())
-	if queue.needsTrial() {
+	if depth > 1 && queue.needsTrial() {
 		queue.sampler.trial.lastStep, queue.sampler.trial.depth = added.lastStep, depth
 	}
 	queue.pushInOrder(first)

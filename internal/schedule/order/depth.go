@@ -13,6 +13,8 @@ const (
 	minRemainingShare = 0.25
 	// idleShare is the share of slot time that is lost while the last agents of a run finish their block.
 	idleShare = 0.1
+	// A block may take shallowDepth steps more than half of the skew.
+	shallowDepth = 8
 )
 
 // depthConditions holds what the depth of a block depends on.
@@ -25,7 +27,7 @@ type depthConditions struct {
 	AgentCount, ConcurrentCallCount int
 }
 
-// chooseDepth returns the number of steps in the next block. At 1, blocking is pointless.
+// chooseDepth returns the number of steps in the next block.
 func chooseDepth(conditions depthConditions) world.Step {
 	// Both are in mean latencies. One step of all agents takes stepTime at full concurrency. One step of
 	// a group takes chainTime even with free slots, because each agent waits for its slowest neighbor.
@@ -39,6 +41,8 @@ func chooseDepth(conditions depthConditions) world.Step {
 		// The steps after the block must keep the slots busy for as long as its last agents need to end the run.
 		limit *= max(1-chainTime/stepTime, minRemainingShare)
 	}
-	// The other half of the skew lets a crowd finish one block while the rest of the town runs the next.
-	return max(1, min(world.Step(limit), 1+world.Step(depthPerGain*conditions.Gain), conditions.MaxSkew/2))
+	// The rest of the skew lets a crowd finish one block while the town runs the next. In a shallow block,
+	// that is worth less than the misses that it costs.
+	maxDepth := min(conditions.MaxSkew, conditions.MaxSkew/2+shallowDepth)
+	return max(1, min(world.Step(limit), 1+world.Step(depthPerGain*conditions.Gain), maxDepth))
 }

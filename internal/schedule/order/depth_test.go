@@ -13,10 +13,10 @@ func TestChooseDepth(t *testing.T) {
 		modify   func(*depthConditions)
 		expected world.Step
 	}{
-		"large gain":         {func(*depthConditions) {}, 32},
+		"large gain":         {func(*depthConditions) {}, 40},
 		"small gain":         {func(c *depthConditions) { c.Gain = 0.05 }, 7},
 		"no gain":            {func(c *depthConditions) { c.Gain = 0 }, 1},
-		"small skew":         {func(c *depthConditions) { c.MaxSkew = 8 }, 4},
+		"small skew":         {func(c *depthConditions) { c.MaxSkew = 8 }, 8},
 		"lockstep":           {func(c *depthConditions) { c.MaxSkew = 1 }, 1},
 		"end with few slots": {func(c *depthConditions) { c.RemainingStepCount = 12 }, 12},
 		"end with many":      {func(c *depthConditions) { c.RemainingStepCount, c.ConcurrentCallCount = 12, 4000 }, 3},

@@ -143,6 +143,8 @@ type Measurement struct {
 	// expectsHit is set if a recently called agent keeps its endpoint inside a block. An agent that has waited
 	// longer is at the edge of the sweep, and would miss with any number of concurrent calls.
 	expectsHit bool
+	// isFirstCall is set if the agent has had no earlier call that a server could have cached.
+	isFirstCall bool
 }
 
 // CanTake is false while the queued steps wait for the endpoints or workers that have their data.
@@ -169,7 +171,7 @@ func (queue *Queue) Take(now time.Duration, isPrefetch bool) (world.AgentStep, r
 		queue.countMove(now, state.affinity.workers[0])
 	}
 	measurement := queue.measureCall(now, step, state, target.Route)
-	measurement.isMove = isMove
+	measurement.isMove, measurement.isFirstCall = isMove, state.affinity.lastUseTick == 0
 	return step, target, measurement
 }
 
@@ -226,6 +228,12 @@ func (queue *Queue) ObserveReport(
 func (queue *Queue) WasEvicted(measurement Measurement, report *pb.CallReport) bool {
 	return measurement.expectsHit && report.GetUsage()[pb.PromptTokensUsage] > 0 &&
 		newCallResult(report, 0).getCachedShare() < queue.sampler.activeShare.Value/2
+}
+
+// ExcludesEviction reports whether the server reports cached tokens, and the call hit or was its agent's first.
+func (measurement Measurement) ExcludesEviction(report *pb.CallReport) bool {
+	_, hasCachedCount := report.GetUsage()[pb.CachedTokensUsage]
+	return hasCachedCount && (measurement.isFirstCall || 2*newCallResult(report, 0).getCachedShare() > 1)
 }
 
 // ObserveSave resets the agent for its next step. hadCall is false if the step was saved without a known call.

@@ -17,6 +17,8 @@ const (
 	maxRecentLatencies = 48
 	// With minBusyCallCount running calls, the next response is soon enough to wait for.
 	minBusyCallCount = 16
+	// An endpoint is nearly full at this share of its limit.
+	nearlyFullShare = 0.75
 	// One step may wait for each slotsPerWaitingStep slots of a worker, so it waits a fraction of a latency.
 	slotsPerWaitingStep = 8
 	// Reading a chain of deltas takes about as long as a worker's part of callsPerFetch calls.
@@ -36,14 +38,14 @@ func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentSt
 		return queue.placeHeldStep(now, held, isPrefetch)
 	}
 	next := queue.config.Routes.TakeOpenRoute(now, isPrefetch)
-	step, isWarm, ok := queue.takeStep(now, next, isPrefetch, queue.needsAgents(next))
+	step, isWarm, ok := queue.takeStep(now, next, isPrefetch, false)
 	for index := 0; !ok; index++ {
 		if index == len(queue.config.Routes.List()) {
 			return step, routing.Placement{}
 		}
 		next = queue.config.Routes.List()[index]
 		if next.IsOpen(now, isPrefetch) {
-			step, isWarm, ok = queue.takeStep(now, next, isPrefetch, queue.needsAgents(next))
+			step, isWarm, ok = queue.takeStep(now, next, isPrefetch, false)
 		}
 	}
 	state, routes := queue.config.GetAgent(step.Agent), queue.config.Routes.List()
@@ -105,7 +107,7 @@ func (state *Agent) selectWorker(target routing.Route, isPrefetch bool) *routing
 // only with a cache, because it balances less evenly than rotation. Lowest step first cannot measure a cache,
 // since it takes no samples, so it assumes one.
 func (queue *Queue) keepsEndpoints() bool {
-	return !queue.allowsBlocks || queue.sampler.hasFoundCache || queue.sampler.getGain() > 0
+	return !queue.allowsBlocks || queue.assumesCache() || queue.sampler.hasFoundCache || queue.sampler.getGain() > 0
 }
 
 // needsAgents reports whether an open endpoint would lose more by idling than another's agent would by a miss there.
@@ -115,13 +117,22 @@ func (queue *Queue) needsAgents(open routing.Route) bool {
 		!queue.sampler.hasFoundCache
 }
 
+// hasWarmBacklog reports whether a nearly full endpoint should start no cold step, because more warm steps wait for
+// other endpoints than are running. Its agents' neighbors would join them, and be evicted before their turn.
+// A run with hardly any call is exempt, since other runs could keep the endpoints nearly full.
+func (queue *Queue) hasWarmBacklog(open routing.Route) bool {
+	return len(queue.waiting.all) > queue.runningCount+1 && queue.ReliesOnCache() &&
+		queue.runningCount >= len(queue.config.Routes.List()) &&
+		float64(open.RunningCount) >= nearlyFullShare*open.GetLimits().MaxRunningCount
+}
+
 // takeStep dequeues the step to start at a moment when next is open. A step must be queued.
-// It fails if all steps wait for other endpoints or workers, unless mayMove is set.
+// Unless isProbe is set, it fails if the steps should wait for other endpoints or workers.
 func (queue *Queue) takeStep(
-	now time.Duration, next routing.Route, isPrefetch, mayMove bool,
+	now time.Duration, next routing.Route, isPrefetch, isProbe bool,
 ) (_ world.AgentStep, isWarm, ok bool) {
 	for {
-		step, isWarm, canWait := queue.popEntry(next, isPrefetch, mayMove)
+		step, isWarm, canWait := queue.popEntry(next, isPrefetch, isProbe)
 		if step.Step == 0 {
 			return step, false, false
 		}
@@ -178,7 +189,7 @@ func (queue *Queue) reorderWaitingSteps(maxTick int64) {
 
 // popEntry removes the first entry of the ready queue that next can serve, which may be stale, or returns step 0.
 func (queue *Queue) popEntry(
-	next routing.Route, isPrefetch, mayMove bool,
+	next routing.Route, isPrefetch, isProbe bool,
 ) (step world.AgentStep, isWarm, canWait bool) {
 	if len(queue.repeats) > 0 {
 		step, queue.repeats = queue.repeats[0], queue.repeats[1:]
@@ -204,6 +215,9 @@ func (queue *Queue) popEntry(
 	// A step that overtook those of recently called agents would enlarge the working set.
 	hasRecentStep := queue.blocks.HasRecentStep(queue.getMinRecentTick())
 	if !hasRecentStep {
+		if !isProbe && queue.hasWarmBacklog(next) {
+			return world.AgentStep{}, false, false
+		}
 		step, ok = queue.waitingCold.popForEndpoint(next.Endpoint, queue.tick-maxWaitTicks)
 		if ok {
 			return step, false, false
@@ -211,7 +225,7 @@ func (queue *Queue) popEntry(
 	}
 	if hasRecentStep || int64(len(queue.waitingCold.all)) <= maxWaitTicks {
 		step, isWarm, ok = queue.popInOrder()
-		if ok || !mayMove {
+		if ok || !isProbe && !queue.needsAgents(next) {
 			return step, isWarm, isWarm || queue.keepsEndpoints()
 		}
 	}

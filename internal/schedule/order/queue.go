@@ -8,10 +8,16 @@ import (
 	"outstep/internal/world"
 )
 
+// cachedLatencyCount is the number of mean latencies for which an agent is assumed to stay cached.
+// Admission control keeps the running calls at about this fraction of a small cache.
+const cachedLatencyCount = 8
+
 func (queue *Queue) pushInOrder(step world.AgentStep) {
 	state, position := queue.config.GetAgent(step.Agent), queue.board.GetState(step.Agent).Position
 	if step.Step <= queue.blocks.GetLastStep() {
-		queue.blocks.Push(step, position, state.affinity.lastUseTick)
+		cachedCount := min(int(cachedLatencyCount*queue.peakRunningCount), queue.config.AgentCount/4)
+		minCachedUse := max(1, queue.tick-int64(cachedCount))
+		queue.blocks.Push(step, position, state.affinity.lastUseTick, minCachedUse)
 	} else {
 		queue.buckets.push(step, position, &queue.rules)
 		queue.pushForHolders(step, state)
@@ -50,7 +56,7 @@ func (queue *Queue) popUnsampled() (step world.AgentStep, isWarm, ok bool) {
 			return step, false, ok
 		}
 		depth := queue.chooseBlockDepth(step.Step)
-		if depth == 1 {
+		if depth == 1 && !queue.needsSingleStepBlock() {
 			return step, false, true
 		}
 		queue.startBlock(step, depth)

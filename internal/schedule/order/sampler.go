@@ -133,8 +133,8 @@ func (queue *Queue) measureCall(
 	lastUseTick := state.affinity.lastUseTick
 	return Measurement{
 		pair: queue.pairCall(step, lastUseTick, keepsEndpoint),
-		expectsHit: keepsEndpoint && lastUseTick > 0 && queue.sampler.estimator.HasCachedTokens() &&
-			queue.blocks.IsInterior(step.Step) && lastUseTick >= queue.getMinRecentTick(),
+		expectsHit: keepsEndpoint && queue.sampler.estimator.HasCachedTokens() &&
+			queue.blocks.ContinuesBlock(step.Step, lastUseTick) && lastUseTick >= queue.getMinRecentTick(),
 	}
 }
 
