@@ -70,7 +70,7 @@ func printGPUPlan(writer io.Writer, plan *planner.GPUPlan) error {
 		return err
 	}
 	for _, forecast := range plan.Forecasts {
-		capacity := fmt.Sprintf("%s slots and %s GPUs", formatCount(forecast.SlotCount), formatCount(forecast.GPUCount))
+		capacity := fmt.Sprintf("%s slots and --gpus %d", formatCount(forecast.SlotCount), forecast.GPUCount)
 		if err := printLookaheads(writer, forecast.Lookaheads, capacity); err != nil {
 			return err
 		}

@@ -56,6 +56,10 @@ func TestPlanComparesGPUCountsAtTimeScaleOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `(?s)not measured on a GPU.*GPU-HOURS.*\n1 +100 .*\n2 +100 `, string(output))
 
+	output, err = executePlan(t, append(arguments, "--lookaheads", "1,4")...)
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)lookahead at 100 slots and --gpus 1:.*\n1 .*\n4 .*--gpus 2:.*\n1 .*\n4 `, string(output))
+
 	_, err = executePlan(t, "--gpus", "2", "--set", "model.stub.backend.concurrency=4")
 	require.ErrorContains(t, err, "with --gpus 2, model.stub.backend.gpu excludes concurrency")
 }
