@@ -16,7 +16,7 @@ type unusedController struct{ admission.Controller }
 
 func (unusedController) AssumeCapacity(float64)      {}
 func (unusedController) FixConcurrency(int)          {}
-func (unusedController) GetLimits() admission.Limits { return admission.Limits{} }
+func (unusedController) GetLimits() admission.Limits { return admission.Limits{MaxRunningCount: 8} }
 
 // buildCluster has one worker with two slots for each of machineNames.
 func buildCluster(urls []string, machineNames ...string) (cluster *Cluster, table *Table, workers []*Worker) {
