@@ -19,3 +19,18 @@ with redraw share 0.5.
 
 The last row, run twice, asked for 22,000 calls a second from that overloaded machine. So a plan holds only while
 servers, workers and the model service keep up.
+
+## The cost of a plan
+
+A plan of `cache-5000.yaml` cost seven times as much as one of `festival`. The suspect was the cache's order, but one simulation takes
+10.6 µs a step with the cache and 6.8 without. The cause was the search for the sufficient slot count. It rose by 20% a simulation from
+the count that suffices if every call hits, but more slots cause more misses. The increment now follows the last simulation's slowdown.
+
+| 30 steps, one row, single runs on two cores of a loaded machine | Simulations in the search | µs a step |
+| --- | --- | --- |
+| `festival`, before and after | 1 | 14, 15 |
+| `cache-5000.yaml`, before | 10 | 99 |
+| After | 6 | 69 |
+
+Four of the six lie between 1% and 7% above the unlimited time, where the wall time hardly depends on the slots. So the answer is
+imprecise there: 9,743 slots before, and 11,327 after.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,4 +64,22 @@ func TestSufficientSlotCountIsNearTheFastestForecast(t *testing.T) {
 	require.NoError(t, err)
 	config.SlotCount = plan.SufficientSlotCount
 	require.Less(t, simulateTrace(t, trace, config).WallSeconds, sufficientSlowdown*plan.Forecasts[0].WallSeconds)
+}
+
+func TestSearchSlotCount_FindsTheThresholdInFewSimulations(t *testing.T) {
+	for _, test := range []struct{ fullSpeedCount, maxProbeCount int }{{1100, 1}, {1500, 2}, {6000, 5}, {60_000, 7}} {
+		computeSeconds := func(slotCount int) float64 {
+			return 100 * max(1, math.Pow(float64(test.fullSpeedCount)/float64(slotCount), 0.4))
+		}
+		probeCount := 0
+		slotCount, seconds, err := searchSlotCount(1000, 80_000, 100, func(slotCount int) (float64, error) {
+			probeCount++
+			return computeSeconds(slotCount), nil
+		})
+		require.NoError(t, err)
+		require.LessOrEqual(t, computeSeconds(slotCount), sufficientSlowdown*100, test)
+		require.InDelta(t, computeSeconds(slotCount), seconds, 1e-9, test)
+		require.Greater(t, computeSeconds(slotCount*4/5), sufficientSlowdown*100, test)
+		require.LessOrEqual(t, probeCount, test.maxProbeCount, test)
+	}
 }

@@ -195,8 +195,7 @@ func scaleValues[Number int64 | float64](factor float64, values ...*Number) {
 	}
 }
 
-// findSufficientSlotCount tries slot counts in increments of 20% from the mean
-// parallelism, below which the total latency alone takes too long.
+// findSufficientSlotCount searches upward from the mean parallelism, below which the total latency takes too long.
 func (plan *Plan) findSufficientSlotCount(ctx context.Context, trace *workload.Trace, config Config) error {
 	// An agent has one ordinary call at a time; the other slots are for hedges and predictions.
 	unlimitedSlotCount := 4 * trace.AgentCount
@@ -218,16 +217,44 @@ func (plan *Plan) findSufficientSlotCount(ctx context.Context, trace *workload.T
 // raiseSufficientSlotCount adds slots until the wall time is near targetSeconds, which targetSlotCount attains.
 func (plan *Plan) raiseSufficientSlotCount(
 	ctx context.Context, trace *workload.Trace, config Config, targetSlotCount int, targetSeconds float64,
-) error {
-	for plan.sufficientSeconds > sufficientSlowdown*targetSeconds {
-		config.SlotCount = min(targetSlotCount, plan.SufficientSlotCount+plan.SufficientSlotCount/5+1)
-		outcome, err := Simulate(ctx, trace, config)
-		if err != nil {
-			return err
-		}
-		plan.SufficientSlotCount, plan.sufficientSeconds = config.SlotCount, outcome.WallSeconds
+) (err error) {
+	if plan.sufficientSeconds <= sufficientSlowdown*targetSeconds {
+		return nil
 	}
-	return nil
+	plan.SufficientSlotCount, plan.sufficientSeconds, err = searchSlotCount(
+		plan.SufficientSlotCount, targetSlotCount, targetSeconds, func(slotCount int) (float64, error) {
+			config.SlotCount = slotCount
+			outcome, err := Simulate(ctx, trace, config)
+			return outcome.WallSeconds, err
+		})
+	return err
+}
+
+// searchSlotCount returns a count that is sufficient for targetSeconds and at most 20% above an insufficient one,
+// and its wall time. lowCount is insufficient, and highCount attains targetSeconds.
+//
+// Each probe simulates the whole run, and the answer is usually the first. With a cache it can be five times
+// lowCount, because more slots also cause more misses. So the increment grows with the last probe's slowdown.
+func searchSlotCount(
+	lowCount, highCount int, targetSeconds float64, simulateSlots func(slotCount int) (seconds float64, err error),
+) (slotCount int, seconds float64, err error) {
+	highSeconds, slowdown := targetSeconds, 1.0
+	for {
+		minCount := lowCount + lowCount/5 + 1
+		if minCount >= highCount {
+			return highCount, highSeconds, nil
+		}
+		factor := min(slowdown*slowdown, math.Sqrt(float64(highCount)/float64(max(lowCount, 1))))
+		slotCount = max(minCount, int(factor*float64(lowCount)))
+		if seconds, err = simulateSlots(slotCount); err != nil {
+			return 0, 0, err
+		}
+		if seconds <= sufficientSlowdown*targetSeconds {
+			highCount, highSeconds = slotCount, seconds
+		} else {
+			lowCount, slowdown = slotCount, seconds/targetSeconds
+		}
+	}
 }
 
 // sumMinLatencySeconds returns the total latency if every call hits the cache of an idle endpoint.
