@@ -167,6 +167,8 @@ We also ran the other 232 fault cases once with a lookahead, six at a time on 8 
 | 1 had too few cache hits | A short lookahead limits temporal blocks. That case keeps 64. |
 | 5 paused saving for 2 to over 5 s, on a machine with a load average of 90 | Probably that load: two at a time, the longest pause of those cases was 1.8 s against a limit of 3 s, and 0.5 s against 2 s. |
 
+After those changes and four at a time, all 232 passed.
+
 Five of six planted bugs went unnoticed at first:
 
 | Planted bug | Why | Now |
@@ -174,14 +176,14 @@ Five of six planted bugs went unnoticed at first:
 | Old messages are missing after a failover; a rewind keeps the index | The cases ran another server binary. | The right one is patched. |
 | Neighbors end a wait for a message | The patched line has no effect at a lookahead of 1. | Another line is patched. |
 | A rewind saves no `closed_step` | The step was closed anyway until the workers were restarted too, presumably by the calls that they announce. | The case restarts them. |
-| A salvage omits the index | A table's local copy repaired it. Damaging every table instead rebuilt the whole replica. | The large tables and their copies are damaged while the server runs. |
+| A salvage omits the index | A table's local copy repaired it. Damaging every table rebuilt the whole replica, and damaging the large ones missed the index in 2 of 6 runs. | Exactly the index's tables and their copies are damaged, and the next scrub must not find that replicas differ. That exposed [a real loss](corruption-repair.md). |
 
 ## Two failures that had occurred once
 
 **`partition_target_during_moves`** passed 136 times in a row, so we aimed at its rarest order of events: the partition hits the successor of a
 handover, 0 to 512 ms after that began. 4 of 32 runs of three such rounds then paused saving for 1.88 to 2.05 s. A voter leaves time for an
 election in proportion to its recent write delays, which the case had raised, and waited for all of it although the candidate was gone. It now gives
-up on a candidate after the same second of silence as on a leader. The longest pause of 36 runs was then 1.37 s. The original failure left no log,
+up on a candidate after the same second of silence as on a leader. The longest pause of 80 runs was then 1.37 s. The original failure left no log,
 so this is a cause that fits it, and not a proof.
 
 **`idle_restored_cluster`** passed 193 times on a saturated machine, and 66 times with the cache trial that we suspected. With that trial on a

@@ -3,15 +3,17 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/rpc/api"
@@ -159,19 +161,37 @@ func changeParamsOfPausedRun(h *harness) {
 	require.NoError(h.t, submitChange(openStep))
 }
 
+// flipBitsOfMessageIndex damages each index table of a stopped server and its local copy, so the repair needs a peer.
+func flipBitsOfMessageIndex(h *harness, server *cluster.Process) {
+	const indexKeyPrefix = 'u'
+	directories := server.FindFiles("shard-0/state-*")
+	require.Len(h.t, directories, 1)
+	database, err := pebble.Open(directories[0], &pebble.Options{ReadOnly: true})
+	require.NoError(h.t, err)
+	levels, err := database.SSTables()
+	require.NoError(h.t, errors.Join(err, database.Close()))
+	flipCount := 0
+	for _, table := range slices.Concat(levels...) {
+		path := filepath.Join(directories[0], table.BackingSSTNum.String()+tableKind)
+		if table.Smallest.UserKey[0] == indexKeyPrefix && server.FlipBit(path, 0.1) != nil {
+			server.FlipBit(path+".copy", 0.1)
+			flipCount++
+		}
+	}
+	require.Positive(h.t, flipCount, "%s has no table of the message index", server.Name)
+}
+
 // salvageMessageIndex reads every inbox afterwards, since the run itself reads only the undelivered messages.
 func salvageMessageIndex(h *harness) {
 	flipBitsInAllReplicas(h)
-	// Only a table whose copy is damaged too needs the keys of a peer. The smallest tables have no messages, but
-	// metadata without which the whole replica is rebuilt.
 	leader := h.findLeader()
-	for _, path := range leader.FindFiles("shard-0/state-*/*" + tableKind + "*") {
-		info, err := os.Stat(path)
-		if err == nil && info.Size() > 4<<10 {
-			leader.FlipBit(path, 0.5)
-		}
-	}
-	h.requireRepair()
+	leader.Terminate()
+	flipBitsOfMessageIndex(h, leader)
+	leader.Start()
+	h.WaitUntilReady()
+	// A salvage may precede this scrub, which would then find and repair its omissions.
+	require.NotContains(h.t, fmt.Sprint(h.scrubCluster()), "differs from the majority")
+	h.requireIntactReplicas()
 	lastStep := h.waitForStatus().MinStep
 	for _, call := range h.recorder.GetCalls(0) {
 		if call.Step > lastStep || call.Inbox.MessageCount == 0 {

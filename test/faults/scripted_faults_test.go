@@ -118,13 +118,22 @@ func deliverLateResults(h *harness) { isolateResults(h) }
 // deliverLateRelayedResults delays small records after they have left their session, on the way to their shard.
 func deliverLateRelayedResults(h *harness) {
 	leader, followers := h.FindReplicas(0)
-	h.allowOneDuplicatePerAgent()
-	h.Partition(h.Workers[0], leader, followers[1])
-	for _, worker := range h.Workers[1:] {
-		h.Partition(worker, followers[0])
-	}
-	sleepThroughTimeouts()
-	h.WaitUntil("the relay has only the first worker", func() bool { return countSessions(followers[0]) == 1 })
+	// The sessions move while no call runs, since fillSlots requires that none has been repeated.
+	h.recorder.RecordOutage(func() {
+		h.controlRun("pause")
+		h.waitForStartedCalls()
+		h.WaitUntil("every call is saved", func() bool {
+			return h.getStatus().CountSavedCalls() == h.recorder.GetFrontier().CallCount
+		})
+		h.Partition(h.Workers[0], leader, followers[1])
+		for _, worker := range h.Workers[1:] {
+			h.Partition(worker, followers[0])
+		}
+		sleepThroughTimeouts()
+		h.WaitUntil("the relay has only the first worker", func() bool { return countSessions(followers[0]) == 1 })
+		h.controlRun("resume")
+	})
+	h.requireProgress()
 	isolateResults(h, followers[0])
 }
 
