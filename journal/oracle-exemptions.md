@@ -71,4 +71,4 @@ The simulation treated every command that a shard refuses as a violation. In 1 o
 before an extension, and refused a span that crossed its former last step. The product returns that error, and the coordinator repeats the
 proposal until its feed shows the rollback, so nothing is wrong. The refusal is now permitted for a generation that the shard lost in a rollback
 of its own. The shard would ignore such a batch anyway. At first that permitted any validation error in the same command. It now covers only this
-error, batch by batch, which `TestOnlyASpanPastALostExtensionMayBeRefused` shows.
+error, batch by batch, and only for a span that a requested extension covers. `TestOnlyASpanPastALostExtensionMayBeRefused` shows that.

@@ -58,12 +58,24 @@ func (r *replica) findUnexpectedRefusal(command *pb.Command, refusal error) erro
 		run, openTime := r.history[r.shard].runs[world.RunUID(batch.RunUid)], r.openTimes[batch.Generation]
 		hasLostGeneration := run != nil && run.generation != batch.Generation &&
 			0 < openTime && openTime <= r.partialRollbackTimes[r.shard]
-		if !hasLostGeneration || !strings.Contains(err.Error(), "above last_step") {
+		if !hasLostGeneration || !strings.Contains(err.Error(), "above last_step") || r.exceedsEveryExtension(batch) {
 			return err
 		}
 		refusal = nil
 	}
 	return refusal
+}
+
+// exceedsEveryExtension reports whether a record of batch ends above the highest last step that was ever requested.
+func (s *Simulation) exceedsEveryExtension(batch *pb.RecordBatch) bool {
+	for encoded := batch.Records; len(encoded) > 0; {
+		var record world.Record
+		encoded = must(world.DecodeRecord(encoded, &record))
+		if record.GetLastStep() > world.Step(s.getTown(world.RunUID(batch.RunUid)).spec.Steps) {
+			return true
+		}
+	}
+	return false
 }
 
 // serveSave acknowledges batches under the rule of store.CheckSave. It waits until deadline for a sealed run.

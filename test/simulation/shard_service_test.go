@@ -23,10 +23,13 @@ func TestOnlyASpanPastALostExtensionMayBeRefused(t *testing.T) {
 		s.rollBackShard(source, 1, 0)
 		require.True(t, s.runUntil(time.Minute, func() bool { return s.findLeader(1) != nil }))
 
-		span := world.AppendRecord(nil, &world.Record{
-			AgentStep: world.AgentStep{Agent: 1, Step: lastStep}, IdleStepCount: 2,
-			Idle: world.IdlePeriod{SourceStep: lastStep - 1, LastStep: lastStep + 1},
-		})
+		encodeSpan := func(stepCount world.Step) []byte {
+			return world.AppendRecord(nil, &world.Record{
+				AgentStep: world.AgentStep{Agent: 1, Step: lastStep}, IdleStepCount: stepCount,
+				Idle: world.IdlePeriod{SourceStep: lastStep - 1, LastStep: lastStep + stepCount - 1},
+			})
+		}
+		span := encodeSpan(2)
 		checkRefusal := func(generation uint64, recordsOfBatches ...[]byte) error {
 			leader, save := s.findLeader(1), &pb.SaveRecords{}
 			for _, records := range recordsOfBatches {
@@ -40,6 +43,7 @@ func TestOnlyASpanPastALostExtensionMayBeRefused(t *testing.T) {
 		}
 		require.NoError(t, checkRefusal(lostGeneration, span))
 		require.ErrorContains(t, checkRefusal(lostGeneration, span, span[:1]), "malformed")
+		require.Error(t, checkRefusal(lostGeneration, encodeSpan(3)), "no extension reached that step")
 		require.Error(t, checkRefusal(keptGeneration, span))
 		require.Error(t, checkRefusal(lostGeneration+1, span), "that generation was never opened")
 	})
