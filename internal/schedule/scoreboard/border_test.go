@@ -41,6 +41,7 @@ func (run *regionRun) listDueCalls() (calls []world.AgentStep) {
 		}
 		for _, agent := range agents {
 			next, isBlocked := world.AgentStep{Agent: agent, Step: clock + 1}, len(view.listBlockers(int(agent))) > 0
+			isBlocked = isBlocked || clock == run.clocks[agent] && run.isWakeTestBlocked(agent)
 			if _, isCall := run.periods[next]; isCall && !isBlocked {
 				calls = append(calls, next)
 			} else if !isCall && (!isBlocked || run.ignoresNeighbors(next)) {

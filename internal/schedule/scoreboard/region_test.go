@@ -182,9 +182,17 @@ func (run *regionRun) settle() {
 	}
 	for agent, clock := range run.clocks {
 		call := world.AgentStep{Agent: world.AgentIndex(agent), Step: clock + 1}
-		require.False(run.t, run.targets[agent] < call.Step && run.isReleasable(run.pairwiseReference, call),
-			"%v is not released", call)
+		isDue := run.targets[agent] < call.Step && run.isReleasable(run.pairwiseReference, call)
+		require.False(run.t, isDue && !run.isWakeTestBlocked(call.Agent), "%v is not released", call)
 	}
+}
+
+// isWakeTestBlocked reports whether the agent is idle, and its previous input depends on unsaved steps. Under
+// MaxNeighbors the wake test needs that input's cutoff, and only the region that derived those steps has their states.
+func (run *regionRun) isWakeTestBlocked(agent world.AgentIndex) bool {
+	previous := world.AgentStep{Agent: agent, Step: run.clocks[agent]}
+	return run.regions != nil && run.config.Rules.MaxNeighbors > 0 && run.board.IsIdle(agent) &&
+		len(run.listBlockersOfSavedStep(previous)) > 0
 }
 
 func (run *regionRun) listUnsavedAgents() (agents []world.AgentIndex) {
