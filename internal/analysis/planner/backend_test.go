@@ -7,11 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/scenario"
-	"outstep/test/fixtures/longtest"
 )
 
 func TestLowerBoundAccountsForTheBackend(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
+	skipUnlessLongRun(t)
 	for settings, expectedRate := range map[string]float64{
 		"{concurrency: 8}": 8,
 		"{endpoints: 2, concurrency: 8, batch_slowdown: 2}":            12 / (1 + 5.0/7), // batches of 6
@@ -55,7 +54,7 @@ func TestSufficientSlotCountExcludesCallsThatWaitInTheBackend(t *testing.T) {
 }
 
 func TestSufficientSlotCountIsNearTheFastestForecast(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
+	skipUnlessLongRun(t)
 	// Running calls evict the prefixes from this pool, so unlimited slots need not be the fastest.
 	loaded, err := scenario.Load("../../../examples/quickstart.yaml", "model.stub.backend.gpu.pool_tokens=900000")
 	require.NoError(t, err)
