@@ -58,7 +58,7 @@ lockstep loops:
 | Ratio | 0.81 | 0.85 | 0.92 | 1.11 | 1.42 |
 
 **There outstep loses at a lookahead of 4 or less.** At 1 both have the same barrier, so the loss lies in admission, routing or order and not in
-the readiness rule. It was not isolated further.
+the readiness rule. [A later change](gpu-order.md#a-short-lookahead) removed most of it.
 
 ## The follows graph
 

@@ -126,3 +126,31 @@ The first fifth of a phase, which the oracle partly omits, costs about 3 to 8 po
 - No one of 14 constants of the window changed a mean by more than 3 points in 61 random combinations.
 - These gained nothing: measuring only warm calls, delaying the first probe, ignoring rounds with little demand, and waiting 6 latencies for an endpoint.
 - A trial compares rounds by the clock, so a burst in its reference can hide a cache, and capacity that rises meanwhile can look like one.
+
+## A short lookahead
+
+A block was limited to half of the skew, and a block of one step was no block. So at a `lookahead` of 1 or 2, `city` ran in the plain order and
+hardly hit, while the best lockstep started its cached agents first. d22dc86e changes four things, which were measured only together:
+
+- Agents that are probably still cached start first in each block, even in one of a single step.
+- A block may take 8 steps more than half of the skew, so all of a skew up to 16, and 40 steps by default.
+- `batchLimit` also applies while a standing queue may hide a cache. It ignores rounds that a barrier left half empty, and does not probe a small town that hits.
+- A nearly full endpoint starts no cold step while more warm steps wait elsewhere than are running.
+
+9d73196c, which is included below, sends a call to the least loaded endpoint while each has fewer than 8. Outputs are whole.
+
+| `city`, 288 steps, 8 GPUs, lookahead | 1 | 2 | 4 | 8 | 32 |
+| --- | --- | --- | --- | --- | --- |
+| Before (a2887ff9), s | 5,867 | 5,128 | 4,887 | 4,326 | 3,498 |
+| After, s | 5,148 | 4,797 | 4,227 | 3,811 | 3,315 |
+| Best lockstep, s | 5,007 | 4,990 | 5,006 | 5,058 | 5,114 |
+
+| | `festival`, 8 GPUs | 12 | 32 | Seed 15 of the backend generator | 6 agents on 1 GPU, s for 20 steps |
+| --- | --- | --- | --- | --- | --- |
+| Before | 44.02 | 28.03 | 10.18 | 55% | 3.1 |
+| After | 43.88 | 27.95 | 10.36 | 79% | 2.3 |
+
+The plain stub's times are identical, on `festival` with 1,000 and 4,000 slots and on `daily` with 1,000. Of the fault matrix, the 190 cases with a
+straggler, temporal blocks or overload passed; three more could not be built on that machine.
+
+**Limits.** At a lookahead of 1, outstep still loses 3%, and 10% with 500 agents on one GPU. Those 6 agents take 2.9 s on two GPUs, against 2.2 s in lockstep.
