@@ -132,8 +132,8 @@ func TestSelectedFaults(t *testing.T) {
 func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	matrix := slices.Concat(manyWorkerCases, listRemoteCases(), targetedFaults, listIdleCases(), scriptedCases,
-		pauseStepRollbackCases, unusableHistoryCases, putBackCases, splitCases, relayCases)
+	matrix := slices.Concat(manyWorkerCases, reportCases, listRemoteCases(), targetedFaults, listIdleCases(),
+		scriptedCases, pauseStepRollbackCases, unusableHistoryCases, putBackCases, splitCases, relayCases)
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}
