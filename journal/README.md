@@ -58,6 +58,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [cluster-identity](cluster-identity.md): a second cluster on emptied servers, newer directories that are put back, and majorities on both sides of a partition.
 - [lost-disks](lost-disks.md): detecting an empty, copied or rolled-back disk, and the recovery protocol that raft-membership replaced.
 - [overload](overload.md): measuring the read delay, putting Raft first, and limiting the call rate.
+- [many-worker-tests](many-worker-tests.md): reaching the modes of a large cluster in small tests, and two ways to throttle a server.
 - [hung-disks](hung-disks.md): telling a hung disk from slow ones and a busy CPU, and suspending its replicas.
 - [corruption-repair](corruption-repair.md): refilling damaged files from peers, logs with holes, and what Pebble does with corruption.
 - [raft-membership](raft-membership.md): a Raft id for each disk, configuration changes, and losing a majority.
