@@ -148,6 +148,14 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	})
 }
 
+// waitsForRetriesOnly reports whether no new step can test the service, and none has since this dispatcher took
+// over. Most agents then wait for the few failing steps, which the service has presumably failed before.
+func (run *Run) waitsForRetriesOnly() bool {
+	failingCount := len(run.retries.states)
+	return run.retries.lastSuccessTime == 0 && 2*failingCount < int(run.agentCount) &&
+		run.ready.Len()+run.callCounts.running <= failingCount-len(run.retries.delayedAgents)
+}
+
 // countFailure pauses the run if no further attempt at the step is expected to succeed.
 func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallReport, isCausedByStep bool) {
 	retry := run.agents[failed.Agent].retry
@@ -175,7 +183,7 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 			}
 		}
 		// Other calls may use up a limit that a large request needs in full, so only the time without them counts.
-		if !isCausedByStep || run.retries.lastSuccessTime > retry.rejected.firstTime {
+		if !isCausedByStep && !run.waitsForRetriesOnly() || run.retries.lastSuccessTime > retry.rejected.firstTime {
 			retry.rejected = failureSeries{}
 		}
 		retry.rejected.addFailure(now)
