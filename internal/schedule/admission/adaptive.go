@@ -46,7 +46,6 @@ func NewAdaptive(peer Controller) Controller {
 	controller := &Adaptive{
 		window: window{limit: InitialWindow, queueTargetSeconds: math.Inf(1)}, batch: newBatchLimit(),
 	}
-	controller.throttle.background.toleratedCount = chanceCount
 	if peer != nil {
 		controller.batch = peer.(*Adaptive).batch
 	}
@@ -87,12 +86,12 @@ func (controller *Adaptive) GetLimits() Limits {
 // ObserveStart implements Controller.
 func (controller *Adaptive) ObserveStart(now time.Duration, start Start) Snapshot {
 	throttle := &controller.throttle
-	controller.window.advanceTime(now, start.RunningCount)
 	if !start.IsAdopted {
 		controller.window.current.startCount++
-		throttle.observeStart(now)
+		throttle.observeStart(now, controller.window.eventTime, start.RunningCount)
 	}
-	return Snapshot{controller.window.delivery, throttle.startCount, int32(start.RunningCount + 1)}
+	controller.window.advanceTime(now, start.RunningCount)
+	return Snapshot{controller.window.delivery, throttle.history.startCount, int32(start.RunningCount + 1)}
 }
 
 // isInstant reports whether a response was so fast that the service has not called its model.
@@ -104,6 +103,9 @@ func isInstant(seconds, meanSeconds float64) bool {
 func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 	window, throttle, mean := &controller.window, &controller.throttle, &controller.meanSeconds
 	seconds := convertToSeconds(now - end.StartTime)
+	if !end.IsStartTimeKnown && throttle.isPacing() { // Little's law gives the latency of an adopted call.
+		seconds = max(seconds, float64(end.RunningCount)/throttle.rate)
+	}
 	controller.hasMeasurements = true
 	window.advanceTime(now, end.RunningCount)
 	switch {
@@ -112,19 +114,23 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		if controller.instantCount > fastResponsesPerCall+end.RunningCount { // They are now the typical ones.
 			*mean, window.provisionalLimit = numeric.RunningMean{}, 0
 		}
-		throttle.refundCall()
+		throttle.observeUnusedCall(&end)
 	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED:
 		if mean.SampleCount > 0 && isInstant(mean.Value, seconds) {
 			// The responses so far were instant ones.
 			*mean = numeric.RunningMean{}
 			if throttle.isOn() {
-				throttle.restartAt(now, float64(end.RunningCount))
+				throttle.restartAt(now, level{concurrency: float64(end.RunningCount), rate: throttle.getMinRate()})
+				throttle.isRising = true
 			}
 			window.forgetInstantResponses(seconds)
 		}
 		controller.instantCount = 0
-		concurrency := max(end.RunningCount, int(end.Snapshot.concurrency), InitialWindow/2)
-		mean.AddSample(seconds, maxGain*float64(concurrency))
+		concurrency := float64(max(end.RunningCount, int(end.Snapshot.concurrency), InitialWindow/2))
+		if throttle.isPacing() { // At a low rate, a few old slow calls would otherwise keep the rate low for hours.
+			concurrency = min(concurrency, max(0.5, maxGain*throttle.rate*throttle.peakSeconds))
+		}
+		mean.AddSample(seconds, maxGain*concurrency)
 		window.observeSuccess(now, &end, seconds, mean.Value)
 		controller.hangs.observeSuccess(now, seconds, mean.Value)
 		throttle.observeSuccess(now, &end, mean.Value, controller.hangs.answeredCount)
@@ -142,11 +148,11 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		}
 		window.observeTimeout(&end, isHung)
 	case end.Outcome == pb.Outcome_OUTCOME_REJECTED, end.Outcome == pb.Outcome_OUTCOME_FAILED,
-		// Under overload, a step also fails repeatedly by chance.
-		end.IsStepFailure && throttle.isOn() && end.RunningCount > 1:
+		// Among background failures, a step also fails repeatedly by chance.
+		end.IsStepFailure && throttle.background.isActive:
 		throttle.observeFailure(now, &end, window.successCount-end.Snapshot.successCount)
 	default:
-		throttle.refundCall()
+		throttle.observeUnusedCall(&end)
 	}
 }
 
@@ -196,13 +202,12 @@ func (controller *Adaptive) Import(now time.Duration, state *pb.EndpointLimits) 
 	controller.hasMeasurements = true
 	controller.SetWindow(float64(state.GetWindow()))
 	window.isSaturated = state.GetSaturatedLatencySeconds() > 0
-	throttle.rate = float64(state.GetCallsPerSecond())
-	throttle.concurrency = float64(state.GetConcurrentCalls())
-	throttle.retryAfter = numeric.ConvertSeconds(float64(state.GetPauseSeconds()))
-	throttle.lastFailure.time, throttle.anchor.time, throttle.background.toleratedCount = now, now, 0
-	throttle.pauseEndTime = now + numeric.ConvertSeconds(float64(state.GetRemainingPauseSeconds()))
-	if throttle.rate > 0 && !throttle.isOn() {
-		throttle.concurrency, throttle.rateEvidence = 1, maxRateEvidence
+	inherited := level{concurrency: float64(state.GetConcurrentCalls()), rate: float64(state.GetCallsPerSecond())}
+	if inherited.rate > 0 && !inherited.isOn() {
+		inherited.concurrency, inherited.rateEvidence = 1, maxRateEvidence
 	}
+	throttle.restartAt(now, inherited)
+	throttle.retryAfter = numeric.ConvertSeconds(float64(state.GetPauseSeconds()))
+	throttle.pauseEndTime = now + numeric.ConvertSeconds(float64(state.GetRemainingPauseSeconds()))
 	return true
 }

@@ -5,23 +5,18 @@ import (
 	"math"
 	"time"
 
-	"outstep/internal/pb"
 	"outstep/internal/schedule/numeric"
 )
 
 const (
-	// Each success earns failureBudget failures, and undoes probeShare of a cut.
-	failureBudget, probeShare = 0.04, 0.025
-	// maxDebt bounds the failures beyond the budget that count, so that one burst does not end the probes for long.
-	maxDebt = 24
-	// A cut lowers the rate by at least rateStep. A rate counts as 1/rateStep calls beside a new measurement.
+	// A success undoes probeShare of a cut.
+	probeShare = 0.022
+	// A constant limit rarely allows quietCallCount successes without a failure.
+	quietCallCount = 72
+	// A cut lowers the rate by at least rateStep. An old measurement has the weight of at most 1/rateStep calls.
 	rateStep = 1.0 / 32
-	// After quietCallCount successes without a failure, the limit has probably risen.
-	quietCallCount = 96
-	// A few calls measure little, and failures that are so close form a cluster.
+	// A few calls measure little.
 	fewCallCount = 8
-	// Starts are paced from half of maxRateEvidence.
-	maxRateEvidence = 4
 	// Timers and batches of events may delay a start by pacingSlack without lowering the rate.
 	pacingSlack = 2 * time.Millisecond
 )
@@ -32,31 +27,32 @@ const (
 // probeShare of a step. Under a constant limit the level is bounded, so the two sums are equal, and there are at most
 // probeShare failures for each success. That holds for any kind of limit, and needs no model of it.
 //
-// Such steps are too small after the limit has changed. So a cut goes straight to the load that the endpoint was
-// seen to accept, and a search, which adds whole calls for each success, runs until the next failure. The
-// rest of failureBudget pays for searches. A debt slows them, and the small steps too.
+// Such steps are too small after the limit has changed, so three rules take larger ones:
+//
+//	the limit has fallen     a cut goes straight to the load that the endpoint was seen to accept
+//	it has risen             the steps grow with the fifth power of the time since the last failure
+//	it was temporary         a level far below the best one searches for that every few latencies
 //
 // Two kinds of failures do not depend on load, and cut nothing: see outage and background.
 type throttle struct {
 	level
+	history    history
+	meter      rateMeter
+	kind       limitKind
 	outage     outage
 	background background
-	// latency is in seconds, or 0 if it is unknown. credit is in failures.
-	latency, credit float64
-	// peakSeconds is the longest latency of the last few calls.
-	peakSeconds float64
-	// The last failure was beside failedLoad other calls, and left cutLoad. bestLoad is worth searching for.
-	failedLoad, cutLoad, bestLoad float64
-	// isRising is set while the level is a guess, or the last search has raised it.
-	isRising bool
-	// quietCount counts the successes since the last failure.
-	quietCount float64
-
-	// startCount numbers the calls, of which refundedCount have used none of the limit. Those up to cutIndex
-	// started before the failure of failedIndex was reported, so their own failures are no news.
-	startCount, refundedCount, failedIndex, cutIndex, succeededIndex int64
-	// The next cut measures the rate from anchor.
-	lastFailure, anchor mark
+	// latency is in seconds, or 0 if it is unknown. peakSeconds is about the longest of the last few.
+	latency, peakSeconds float64
+	// The last cut was beside failedLoad other calls, and left cutLoad. best has recently been sustained.
+	failedLoad, cutLoad float64
+	best                level
+	// isRising is set while the level is a guess, or the last search has raised it. wasRising is its previous value.
+	isRising, wasRising bool
+	// Since cutTime, quietCount calls have succeeded and failureCount have failed.
+	quietCount, failureCount float64
+	// The calls up to cutIndex started before cutTime, so their failures are no news.
+	cutIndex int64
+	cutTime  time.Duration
 	// paceTime is the nominal time of the last start. The last failure took failureDelay, and stated retryAfter.
 	pauseEndTime, paceTime, failureDelay, retryAfter time.Duration
 }
@@ -66,43 +62,34 @@ type level struct{ concurrency, rate, rateEvidence float64 }
 
 func (level *level) isOn() bool { return level.concurrency > 0 }
 
-func (level *level) isPacing() bool {
-	return level.isOn() && level.rate > 0 && 2*level.rateEvidence >= maxRateEvidence
-}
+func (level *level) isPacing() bool { return level.isOn() && level.rateEvidence >= pacingEvidence }
+
+func (level *level) getInterval() time.Duration { return numeric.ConvertSeconds(1 / level.rate) }
 
 // getLoad returns concurrent calls, by Little's law if starts are paced.
-func (level *level) getLoad(latency float64) float64 {
-	if level.isPacing() {
-		return level.rate * latency
+func (throttle *throttle) getLoad() float64 {
+	if throttle.isPacing() {
+		return throttle.rate * throttle.latency
 	}
-	return level.concurrency
+	return throttle.concurrency
 }
 
-// mark is a point in the sequence of starts. It presumes that the calls in flight were accepted.
-type mark struct {
-	time          time.Duration
-	acceptedCount int64
+func (throttle *throttle) getBestLoad() float64 {
+	if throttle.isPacing() {
+		return throttle.best.rate * throttle.latency
+	}
+	return throttle.best.concurrency
 }
 
-func (from mark) measureUntil(to mark) (acceptedCount, seconds float64) {
-	return float64(max(0, to.acceptedCount-from.acceptedCount)), convertToSeconds(max(1, to.time-from.time))
-}
-
-func (throttle *throttle) getMark(now time.Duration) mark {
-	return mark{now, throttle.startCount - throttle.refundedCount}
-}
-
-func (throttle *throttle) getInterval() time.Duration {
-	return numeric.ConvertSeconds(1 / throttle.rate)
+// getRoundSeconds returns the unit of the throttle's intervals. A low rate renews the mean latency
+// slowly, so a few old slow calls would keep the rate low for hours. Recent calls therefore bound it.
+func (throttle *throttle) getRoundSeconds() float64 {
+	return min(throttle.latency, maxGain*throttle.peakSeconds) + negligibleSeconds
 }
 
 // getMinRate keeps calls frequent enough to show a change soon. Polls serve a lower limit.
 func (throttle *throttle) getMinRate() float64 {
-	load := 1.0 / maxGain
-	if throttle.credit > 0 {
-		load = max(load, rateStep*throttle.bestLoad)
-	}
-	return load / (throttle.latency + negligibleSeconds)
+	return 1.0 / maxGain / throttle.getRoundSeconds()
 }
 
 // restrictLimits applies a throttle that is on to the limits of the window.
@@ -111,19 +98,30 @@ func (throttle *throttle) restrictLimits(limits *Limits) {
 	if throttle.isPacing() {
 		limits.NextStartTime = max(throttle.pauseEndTime, throttle.paceTime+throttle.getInterval())
 		limits.CallsPerSecond = throttle.rate
-	} else {
+	}
+	if !throttle.isPacing() || throttle.background.saved.isOn() {
 		limits.MaxRunningCount = min(limits.MaxRunningCount, math.Floor(throttle.concurrency))
 	}
 }
 
-func (throttle *throttle) observeStart(now time.Duration) {
-	throttle.startCount++
-	if throttle.outage.pollCount > 0 && throttle.startCount == throttle.cutIndex+1 {
-		throttle.pauseUntil(now + 2*throttle.failureDelay) // A poll that has not failed by then was accepted.
+// observeStart takes a call that starts beside runningCount others. previousTime is that of the last start or end.
+func (throttle *throttle) observeStart(now, previousTime time.Duration, runningCount int) {
+	throttle.history.addStart()
+	if !throttle.isOn() {
+		return
 	}
+	throttle.kind.meanLoad.AddSample(float64(runningCount), float64(2*(fewCallCount+runningCount)))
+	dueTime := now
 	if throttle.isPacing() {
 		interval := throttle.getInterval()
+		dueTime = throttle.paceTime + 2*interval + pacingSlack
 		throttle.paceTime = max(throttle.paceTime+interval, now-pacingSlack-interval/2)
+	} else if runningCount == 0 {
+		dueTime = previousTime
+	}
+	throttle.meter.idleTime += max(0, now-max(dueTime, throttle.pauseEndTime, throttle.cutTime))
+	if throttle.outage.pollCount > 0 && throttle.history.startCount == throttle.cutIndex+1 {
+		throttle.pauseUntil(now + 2*throttle.failureDelay) // A poll that has not failed by then was accepted.
 	}
 }
 
@@ -131,199 +129,188 @@ func (throttle *throttle) pauseUntil(endTime time.Duration) {
 	throttle.pauseEndTime = max(throttle.pauseEndTime, endTime)
 }
 
-// refundCall undoes the start of a call that has used none of the limit.
-func (throttle *throttle) refundCall() {
-	throttle.refundedCount++
+// refundStart lets another call start in place of one that has used none of the limit.
+func (throttle *throttle) refundStart() {
 	if throttle.isPacing() {
 		throttle.paceTime -= throttle.getInterval()
 	}
 }
 
-// restartAt discards what was measured among instant responses, and searches from load.
-func (throttle *throttle) restartAt(now time.Duration, load float64) {
-	throttle.level, throttle.background, throttle.outage = level{concurrency: load}, background{}, outage{}
-	throttle.credit, throttle.cutLoad, throttle.bestLoad, throttle.isRising = 0, load, 0, true
-	throttle.anchor = throttle.getMark(now)
+// observeUnusedCall takes a call that has not reached the limit.
+func (throttle *throttle) observeUnusedCall(end *End) {
+	throttle.history.setResult(end.Snapshot.index, resultUnused)
+	throttle.refundStart()
 }
 
-// getDebtFactor slows the probes. A large endpoint repays a debt within a few latencies anyway.
-func (throttle *throttle) getDebtFactor() float64 {
-	return 1 + max(0, -throttle.credit)/max(fewCallCount, throttle.bestLoad/maxGain)
+// restartAt discards all measurements, and continues from next.
+func (throttle *throttle) restartAt(now time.Duration, next level) {
+	throttle.level, throttle.background, throttle.outage = next, background{}, outage{}
+	throttle.cutTime, throttle.cutLoad, throttle.best = now, next.concurrency, level{}
+	throttle.meter.restartAt(now, throttle.history.countAccepted(throttle.history.startCount), next.rate)
+	throttle.failureCount = -1 // The next failure follows none.
 }
 
-// isSearching waits for three latencies if the level is far below bestLoad, and otherwise for many successes too.
-// Each rejection delays a step by its Retry-After, so a long one makes searches rarer.
+// isSearching reports whether each success adds whole calls.
 func (throttle *throttle) isSearching(now time.Duration) bool {
-	factor, seconds := throttle.getDebtFactor(), convertToSeconds(now-throttle.lastFailure.time-throttle.retryAfter/2)
-	return throttle.isRising || seconds > 3*factor*(throttle.latency+negligibleSeconds) &&
-		(minGain*throttle.cutLoad < throttle.bestLoad && throttle.outage.quotaSize < fewCallCount ||
-			seconds > quietCallCount*(throttle.latency+negligibleSeconds) && throttle.outage.quotaSize < 1 ||
-			throttle.quietCount > quietCallCount*math.Sqrt(factor)+2*throttle.outage.quotaSize)
+	gain := minGain
+	if throttle.outage.quotaSize >= fewCallCount { // A search would only use the quota early.
+		gain = maxGain
+	}
+	mayRise := throttle.wasRising && gain == minGain || gain*throttle.cutLoad < throttle.getBestLoad()
+	waitSeconds := 2 * throttle.background.getProbeCost() * throttle.getRoundSeconds()
+	return throttle.isRising || mayRise && convertToSeconds(now-throttle.cutTime) > waitSeconds
+}
+
+// getQuietRatio returns the successes or latencies since the last cut, in units of what a constant limit allows.
+func (throttle *throttle) getQuietRatio(now time.Duration) float64 {
+	latencyCount := convertToSeconds(now-throttle.cutTime) / throttle.getRoundSeconds()
+	return max(throttle.quietCount, latencyCount) /
+		(quietCallCount*throttle.background.getProbeCost() + throttle.outage.quotaSize)
 }
 
 // observeSuccess takes the mean latency, and the mean number of concurrent calls that have recently succeeded.
 func (throttle *throttle) observeSuccess(now time.Duration, end *End, latency, answeredLoad float64) {
-	background := &throttle.background
-	// A low rate renews the mean slowly, so a few old slow calls would keep the rate low for hours.
-	throttle.peakSeconds = max(convertToSeconds(now-end.StartTime), throttle.peakSeconds/2)
-	latency = min(latency, 2*throttle.peakSeconds+negligibleSeconds)
-	throttle.latency, throttle.credit = latency, min(throttle.credit+failureBudget, quietCallCount)
+	if throttle.isPacing() && throttle.latency > 0 { // That load stands for a rate.
+		throttle.cutLoad *= latency / throttle.latency
+	} else if throttle.isPacing() {
+		throttle.cutLoad = throttle.rate * latency
+	}
+	throttle.latency = latency
+	throttle.peakSeconds = max(convertToSeconds(now-end.StartTime), throttle.peakSeconds/maxGain)
 	throttle.quietCount++
-	throttle.succeededIndex = max(throttle.succeededIndex, end.Snapshot.index)
-	background.observeQuietCalls(throttle.quietCount, end.RunningCount, throttle.isOn())
 	if !throttle.isOn() {
-		throttle.bestLoad = answeredLoad
+		throttle.best = level{concurrency: answeredLoad, rate: answeredLoad / latency}
 		return
 	}
-	throttle.bestLoad = max(throttle.bestLoad, min(answeredLoad, throttle.cutLoad))
-	if throttle.isPacing() {
-		throttle.rate = max(throttle.rate, throttle.getMinRate())
+	best, sustainedLoad := &throttle.best, min(answeredLoad, throttle.cutLoad)
+	best.concurrency = max(best.concurrency, sustainedLoad)
+	best.rate = max(best.rate, sustainedLoad/latency)
+	if !throttle.isPacing() {
+		best.rate = best.concurrency / latency
 	}
-	switch load := throttle.getLoad(latency); {
-	case load > float64(2*max(end.RunningCount, int(end.Snapshot.concurrency))+fewCallCount):
-		if throttle.quietCount > fewCallCount*(quietCallCount+load) { // The level has long been unused.
-			throttle.concurrency, background.hasLimit, background.rateEvidence = 0, false, 0
-		}
-	case background.toleratedCount > 0:
-		if background.trust > 1 && (!background.hasLimit || load < throttle.bestLoad) {
-			throttle.addCalls(2)
-		}
-	case throttle.isRising:
-		throttle.addCalls(2)
-	case end.Snapshot.index > throttle.cutIndex && throttle.isSearching(now):
-		throttle.addCalls(min(2, max(1, throttle.bestLoad-load)))
-	default:
-		// The probes keep only a few steps waiting for a Retry-After, and exceed a quota only slightly.
-		share := min(probeShare/throttle.getDebtFactor(), maxGain/throttle.outage.quotaSize,
-			2*fewCallCount*latency/max(1, load)/convertToSeconds(throttle.retryAfter+1))
-		throttle.concurrency += share
-		throttle.rate *= 1 + share*rateStep
-		if throttle.quietCount >= quietCallCount && now-throttle.outage.previous.time > 2*maxQuotaInterval {
-			throttle.anchor = throttle.getMark(now) // The mean rate so far is below the limit.
-		}
+	throttle.checkQuietCalls(float64(end.Snapshot.index - throttle.history.failedIndex))
+	throttle.rate = max(throttle.rate, throttle.getMinRate())
+	if !throttle.background.saved.isOn() {
+		throttle.restoreKind()
+		throttle.raiseLevel(now, end)
 	}
 }
 
-func (throttle *throttle) addCalls(count float64) {
+// raiseLevel takes a success.
+func (throttle *throttle) raiseLevel(now time.Duration, end *End) {
+	load, bestLoad, latency := throttle.getLoad(), throttle.getBestLoad(), throttle.latency
+	switch background, ratio := &throttle.background, throttle.getQuietRatio(now); {
+	case load > float64(2*max(end.RunningCount, int(end.Snapshot.concurrency))+fewCallCount):
+		// The level is unused, and ends once that has lasted.
+		if throttle.quietCount > fewCallCount*(quietCallCount+load) && !background.isActive {
+			throttle.restartAt(now, level{})
+			throttle.kind = limitKind{}
+		}
+	case throttle.isRising, ratio > 2:
+		throttle.addCalls(2, 2)
+	case background.isRestoring:
+		throttle.concurrency = max(throttle.concurrency, min(throttle.concurrency+2, math.Round(bestLoad)))
+		throttle.rate += max(0, min(2, bestLoad-load)) / latency
+		background.isRestoring = load+2 < bestLoad
+	case end.Snapshot.index > throttle.cutIndex && throttle.isSearching(now):
+		// A rate approaches bestLoad slowly, since a burst would fail even if the limit is back there.
+		throttle.addCalls(min(2, max(1, bestLoad-load)), min(2, max(2*rateStep*load, (bestLoad-load)/2)))
+		fallthrough
+	default:
+		// The probes keep only a few steps waiting for a Retry-After.
+		share := min(probeShare/background.getProbeCost(),
+			2*fewCallCount*latency/max(1, load)/convertToSeconds(throttle.retryAfter+1))
+		share *= 1 + ratio*ratio*ratio*ratio*ratio/min(1, load)
+		throttle.concurrency += min(2, share)
+		throttle.rate += min(share*rateStep*throttle.rate, 2/latency)
+	}
+}
+
+// addCalls raises the concurrency by count, and the rate by pacedCount concurrent calls.
+func (throttle *throttle) addCalls(count, pacedCount float64) {
 	throttle.concurrency += count
-	throttle.rate += count / (throttle.latency + negligibleSeconds/maxGain)
+	throttle.rate += pacedCount / (throttle.latency + negligibleSeconds/maxGain)
 }
 
 // observeFailure takes the number of calls that have succeeded since this one started.
 func (throttle *throttle) observeFailure(now time.Duration, end *End, successCount float64) {
-	index, otherCount := end.Snapshot.index, float64(end.RunningCount-1)
+	index, otherCount, meter := end.Snapshot.index, float64(end.RunningCount-1), &throttle.meter
 	// The endpoint had at most load other calls when this one arrived.
 	load := max(otherCount, min(otherCount+successCount, float64(end.Snapshot.concurrency-1)))
 	if throttle.latency == 0 && otherCount == 0 {
 		throttle.pauseUntil(now + end.RetryAfter)
 	}
-	if throttle.background.toleratedCount <= 0 && !throttle.outage.isActive {
-		throttle.credit = max(throttle.credit-1, -maxDebt)
+	isNew := throttle.history.addFailure(index)
+	gap := meter.addFailure(end.StartTime, throttle.history.countAccepted(throttle.history.failedIndex))
+	if throttle.tolerateFailure(gap, isNew) {
+		throttle.refundStart()
+		return
 	}
 	if index <= throttle.cutIndex {
-		throttle.correctCut(index, load)
+		throttle.correctCut(load)
 		return
 	}
-	failure, wasSearching := mark{end.StartTime, index - throttle.refundedCount - 1}, throttle.isSearching(now)
-	acceptedCount, _ := throttle.lastFailure.measureUntil(failure)
-	if throttle.succeededIndex > throttle.cutIndex && throttle.background.toleratedCount == 0 {
-		acceptedCount = max(1, acceptedCount) // A late refund can hide an accepted call.
-	}
-	throttle.quietCount, throttle.retryAfter = 0, min(end.StepRetryAfter, maxQuotaInterval)
+	wasSearching, wasQuiet := throttle.isSearching(now), throttle.getQuietRatio(now) > 1.5
+	// Among many failures, a few calls may look accepted only because their reports are late.
+	acceptedCount := meter.latest.acceptedCount - meter.cut.acceptedCount
+	isConsecutive := throttle.isOn() && maxGain*acceptedCount <= throttle.failureCount
 	maxDelay := numeric.ConvertSeconds(negligibleSeconds+throttle.latency) / fewCallCount
 	throttle.failureDelay = min(now-end.StartTime, maxDelay)
-	throttle.outage.pollCount++
-	if acceptedCount > 0 || throttle.lastFailure == (mark{}) {
-		throttle.beginFailures(end, failure, load)
+	throttle.retryAfter = min(end.StepRetryAfter, maxQuotaInterval)
+	throttle.quietCount, throttle.failureCount = 0, 1
+	throttle.cutIndex, throttle.cutTime = throttle.history.startCount, now
+	if isConsecutive {
+		throttle.schedulePoll(now, end, load)
+	} else {
+		throttle.outage.beginFailures(end, throttle.level, gap, wasSearching, wasQuiet)
+		throttle.cutLevel(end, load, wasSearching, wasQuiet)
+		throttle.testBackground(gap, wasSearching)
 	}
-	if throttle.tolerateFailure(acceptedCount) {
-		throttle.refundCall()
-		throttle.lastFailure, throttle.anchor = failure, failure
-		return
-	}
-	throttle.refundedCount++
-	throttle.failedIndex, throttle.cutIndex, throttle.lastFailure = index, throttle.startCount, throttle.getMark(now)
-	if throttle.outage.pollCount > 0 && throttle.isOn() {
-		throttle.schedulePoll(now, end, failure, load)
-		return
-	}
-	before := throttle.level
-	throttle.cutLevel(failure, load)
-	throttle.evaluateCut(before, load, wasSearching, end.Outcome)
-	throttle.checkDescent(before, failure, acceptedCount, wasSearching)
+	meter.cut = meter.latest
 }
 
-// correctCut takes the failure of a call that the last cut has counted as accepted.
-func (throttle *throttle) correctCut(index int64, load float64) {
-	throttle.refundedCount++
-	throttle.lastFailure.acceptedCount--
-	if index < throttle.failedIndex {
-		throttle.anchor.acceptedCount--
-	}
-	if throttle.background.toleratedCount > 0 || !throttle.isOn() || throttle.outage.isActive {
+// correctCut takes the failure of a call that started before the last cut.
+func (throttle *throttle) correctCut(load float64) {
+	throttle.meter.cut = throttle.meter.latest
+	throttle.failureCount++
+	if !throttle.isOn() || throttle.outage.isActive {
 		return
 	}
 	throttle.concurrency = min(throttle.concurrency, max(minWindow, load))
-	throttle.failedLoad, throttle.cutLoad = min(throttle.failedLoad, load), throttle.getLoad(throttle.latency)
+	throttle.failedLoad, throttle.cutLoad = min(throttle.failedLoad, load), throttle.getLoad()
 	if throttle.latency == 0 && load == 0 { // An endpoint that has accepted no call has shown no limit.
 		throttle.concurrency = InitialWindow
 	}
 }
 
-// cutLevel takes a failure beside load other calls. The endpoint was at its limit at the anchor too, so
-// the calls between them measure its rate. That replaces the present one if chance cannot explain the difference.
-func (throttle *throttle) cutLevel(failure mark, load float64) {
-	if !throttle.isOn() {
-		throttle.concurrency, throttle.rate, throttle.anchor = load+1, 0, failure
+// cutLevel takes a failure beside load other calls.
+func (throttle *throttle) cutLevel(end *End, load float64, wasSearching, wasQuiet bool) {
+	before, meter := throttle.level, &throttle.meter
+	if !before.isOn() {
+		throttle.concurrency, meter.anchor, meter.cut, meter.rate = load+1, meter.latest, meter.latest, math.Inf(1)
 	}
-	rate, isPacing := throttle.rate, throttle.isPacing()
-	if littleRate := (load + 1) / throttle.latency; !isPacing && throttle.latency > 0 {
-		rate = min(cmp.Or(rate, littleRate), littleRate)
+	if !before.isPacing() {
+		throttle.rate = (load + 1) / cmp.Or(throttle.latency, (load+1)*negligibleSeconds)
 	}
-	count, seconds := throttle.anchor.measureUntil(failure)
-	if rate > 0 {
-		priorCount := 1 / rateStep
-		if 2*math.Abs(rate*seconds-count) > fewCallCount+math.Sqrt(count) {
-			priorCount = 1
-		}
-		throttle.rate = (count + priorCount) / (seconds + priorCount/rate)
-		if isPacing {
-			throttle.rate = min(throttle.rate, rate*(1-rateStep))
-		}
-		throttle.rate = max(throttle.rate, throttle.getMinRate())
-	}
-	if count >= fewCallCount || !isPacing || minGain*throttle.rate < rate {
-		throttle.anchor = failure
-	}
+	previousRate := meter.rate
+	throttle.outage.before.rate = throttle.rate
+	meter.beginMeasurement(throttle.rate, before.isPacing(), wasSearching)
+	throttle.rate = max(meter.rate, throttle.getMinRate())
+	throttle.outage.firstRate = throttle.rate
+	throttle.outage.minRate = min(throttle.rate, max(previousRate, throttle.rate/2))
 	// The failure of a call that ran alone is no evidence against a second call, so that probe follows soon.
 	throttle.concurrency = cmp.Or(min(throttle.concurrency, load), 2-fewCallCount*probeShare)
-}
+	if before.isOn() && !throttle.background.isActive {
+		throttle.chooseKind(end.Outcome, load, wasSearching || wasQuiet)
+	}
 
-// evaluateCut chooses the kind of limit, and decides whether to search again.
-//
-// A limit on concurrency fails the first call above it, always at the same load. Under pacing, it or a server that
-// sheds load fails no call below the mean concurrency. Other rejections are evidence of a limit on the rate.
-func (throttle *throttle) evaluateCut(before level, load float64, wasSearching bool, outcome pb.Outcome) {
-	isRepeated := load == throttle.failedLoad && load > 0
-	limitsRate := !isRepeated || !wasSearching && math.Abs(before.concurrency-load-1) > maxGain*probeShare
-	if before.isPacing() {
-		limitsRate = math.Floor(throttle.concurrency) < throttle.rate*throttle.latency || wasSearching && !isRepeated
-	}
-	switch {
-	case !before.isOn():
-	case (limitsRate || throttle.outage.count > 1) && outcome != pb.Outcome_OUTCOME_FAILED:
-		throttle.rateEvidence = min(throttle.rateEvidence+1, maxRateEvidence)
-	case isRepeated && load > fewCallCount:
-		throttle.rateEvidence = max(throttle.rateEvidence-2, 0)
-	default:
-		throttle.rateEvidence = max(throttle.rateEvidence-1, 0)
-	}
-	cutLoad := throttle.getLoad(throttle.latency)
-	throttle.isRising = !before.isOn() || wasSearching && cutLoad > minGain*throttle.cutLoad+1
-	if before.isOn() && (throttle.isRising || throttle.bestLoad == 0) { // A new level gets two more searches.
-		throttle.bestLoad = max(throttle.bestLoad, (minGain+rateStep)*cutLoad)
-	} else if wasSearching {
-		throttle.bestLoad *= 1 - rateStep/2
+	cutLoad := throttle.getLoad()
+	throttle.wasRising = throttle.isRising
+	hasRisen := (wasSearching || wasQuiet) && restoredShare*cutLoad > throttle.cutLoad+1.0/maxGain
+	throttle.isRising = !before.isOn() || throttle.latency == 0 || hasRisen
+	if wasSearching && !throttle.isRising && load > 0 { // Searches that fail make the best level expire.
+		throttle.best.concurrency *= 1 - rateStep/2
+		throttle.best.rate *= 1 - rateStep/2
 	}
 	throttle.failedLoad, throttle.cutLoad = load, cutLoad
 }

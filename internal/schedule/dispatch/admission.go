@@ -59,7 +59,8 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		end.WasEvicted = run.ready.WasEvicted(call.measurement, report)
 	}
 	if isCausedByStep { // It is no evidence about the endpoint.
-		end.Outcome, end.IsStepFailure = pb.Outcome_OUTCOME_CANCELED, report.GetHttpStatus() != 0
+		end.IsStepFailure = end.Outcome == pb.Outcome_OUTCOME_REJECTED || report.GetHttpStatus() != 0
+		end.Outcome = pb.Outcome_OUTCOME_CANCELED
 	}
 	end.HasTimedOut = run.hasTimedOut(now, call, end.Outcome)
 	isRejected := end.Outcome == pb.Outcome_OUTCOME_REJECTED
