@@ -66,6 +66,7 @@ func (throttle *throttle) schedulePoll(now time.Duration, end *End, load float64
 	throttle.cutLoad, throttle.isRising = throttle.getLoad(), throttle.isRising && latency == 0
 	if outage.isActive && end.Outcome == pb.Outcome_OUTCOME_FAILED {
 		// Polls would delay the pause that repeated errors must cause. Their steps and paths back off instead.
+		throttle.failureDelay = 0
 		return
 	}
 	delay := math.Exp2(outage.pollCount-1) / max(throttle.rate, 1/(latency+negligibleSeconds))

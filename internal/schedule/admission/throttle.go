@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"outstep/internal/pb"
 	"outstep/internal/schedule/numeric"
 )
 
@@ -252,8 +253,10 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, successCou
 	}
 	wasSearching, wasQuiet := throttle.isSearching(now), throttle.getQuietRatio(now) > 1.5
 	// Among many failures, a few calls may look accepted only because their reports are late.
+	// An error can take as long as a success, so only a success ends an outage of errors.
 	acceptedCount := meter.latest.acceptedCount - meter.cut.acceptedCount
-	isConsecutive := throttle.isOn() && maxGain*acceptedCount <= throttle.failureCount
+	isConsecutive := throttle.isOn() && maxGain*acceptedCount <= throttle.failureCount ||
+		throttle.outage.isActive && end.Outcome == pb.Outcome_OUTCOME_FAILED && throttle.quietCount == 0
 	maxDelay := numeric.ConvertSeconds(negligibleSeconds+throttle.latency) / fewCallCount
 	throttle.failureDelay = min(now-end.StartTime, maxDelay)
 	throttle.retryAfter = min(end.StepRetryAfter, maxQuotaInterval)

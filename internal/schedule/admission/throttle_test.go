@@ -86,3 +86,16 @@ func TestARaisedLimitIsFoundWithinHoursOfALongRetryAfter(t *testing.T) {
 	service.serveCalls(2 * time.Hour)
 	require.Greater(t, service.serveCalls(time.Minute), 4*55)
 }
+
+// Each error counts toward the run's budget and retry_timeout, which must pause the run soon.
+func TestAnOutageOfSlowErrorsIsNotPolled(t *testing.T) {
+	service, respond := newService(80), respondAfter(50*time.Millisecond)
+	service.respond = respond
+	service.serveCalls(time.Second)
+	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
+		latency, _ := respond(started)
+		return latency, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_FAILED}
+	}
+	service.serveCalls(5 * time.Second)
+	require.Greater(t, service.counts[pb.Outcome_OUTCOME_FAILED], 400)
+}
