@@ -60,8 +60,38 @@ lockstep loops:
 **There outstep loses at a lookahead of 4 or less.** At 1 both have the same barrier, so the loss lies in admission, routing or order and not in
 the readiness rule. [A later change](gpu-order.md#a-short-lookahead) removed most of it.
 
-## The follows graph
+## On a cluster
 
-`scale/follows.yaml` ran for 30 steps on one 8-core machine with 8 x 256 slots, alternating with the same town without `model.stub.city`. It saved
-16,000, 32,100 and 19,700 steps a second, against 23,200, 22,300 and 21,300, and every record was checked. Nothing explains the second run, and a
-machine that also runs the workers does not show the coordinator's limit, so these figures are not in the manual.
+All runs here are of a2887ff, with `outstep bench --servers`, and every record equaled lockstep.
+
+Three clusters ran the first day at time scale 1, each with three 2-core servers and a 4-core machine for 50 x 20 slots. Their hosts withheld at most
+1.7% of the CPU time. The rule takes 1,149.8 s without overhead. The targets were 3% above that, and 5% more with kills.
+
+| Faults | Wall time, s | Repeated calls | Earlier, with all processes on one 8-core machine |
+| --- | --- | --- | --- |
+| None | 1,153.8, 1,153.1 | 0 | 1,152 |
+| 19 workers killed, one a minute, each restarted at once | 1,163.6 | 187 | 1,157 |
+
+In each export, 254 agents declared a wait for a message, because they had left or not yet arrived. They then had 70,388 steps without a call, and 13
+calls, each at the step at which an invitation became due. With a lookahead of 3 assumed, the script that counted them reported those 13 as unexpected.
+
+## The highest rates
+
+Each scenario alternated with its plain town: `scale/follows.yaml` without `model.stub.city`, or `scale/million.yaml`. Every server and every two workers
+had an 8-core machine. The targets were 50% of the plain rate with follows, and 80% with messages. Rates are in thousand steps a second.
+
+| Scenario | Steps | Stubs | Rate | Plain | Ratio of each pair | Workers' CPU use |
+| --- | --- | --- | --- | --- | --- | --- |
+| `follows` | 100 | On all machines | 74.3, 71.2 | 95.6, 92.1 | 0.78, 0.77 | |
+| `follows` | 50 | Local | 88.4, 85.3 | 122.7, 116.0, 119.7 | 0.72, 0.74 | 88% to 95% |
+| `million-messages` | 15 | On all machines | 132 | 133 | 0.99 | 70% to 80% |
+| `million-messages` | 15 | Local | 257, 273 | 252, 289 | 1.02, 0.94 | 78% to 90% |
+
+- **The first setup measured the network.** Without `model.urls`, `bench` gives every worker all of `--stubs`, so most calls crossed machines. That halved
+  the plain rate of a million agents, and hid any cost of messages. With `--set 'model.urls=[...]'` and loopback addresses, a worker calls its own machine's.
+  The two runs of a million agents in that setup also repeated 15 and 63 calls without a fault. No log has a reason. The other runs repeated none.
+- **The workers still limit the rates**, so the ratios may be lower with more of them. The servers' CPU time a step is 1.46 times the plain town's with
+  follows, and 1.04 and 1.09 times with messages. The largest server of a million agents had 4.2 and 4.4 GB instead of 3.5 and 3.7.
+- The runs are shorter than the scenarios' 100 and 30 steps, and there are two pairs instead of three, to limit the cost of the machines. A third run of
+  `follows` was stopped at 80%, at about 93,000 steps a second. The first tenth of a million-agent run is a third slower, which lowers both rates.
+- On one 8-core machine with 8 x 256 slots, 30 steps of `follows` had earlier given 16.0, 32.1 and 19.7 against 23.2, 22.3 and 21.3.
