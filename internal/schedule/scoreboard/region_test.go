@@ -127,12 +127,19 @@ func (run *regionRun) listDerivableClocks() []world.Step {
 		for agent, clock := range derived.clocks {
 			next := world.AgentStep{Agent: world.AgentIndex(agent), Step: clock + 1}
 			if _, isCall := run.periods[next]; !isCall && next.Step <= lastStep &&
-				(run.ignoresNeighbors(next) || len(derived.listBlockers(agent)) == 0) {
+				(run.ignoresNeighbors(next) || derived.hasInputsOfWakeTest(next)) {
 				derived.clocks[agent], hasAdvanced = next.Step, true
 			}
 		}
 	}
 	return derived.clocks
+}
+
+// hasInputsOfWakeTest requires the previous input too under MaxNeighbors, since the test needs that input's cutoff.
+func (reference *pairwiseReference) hasInputsOfWakeTest(next world.AgentStep) bool {
+	previous := world.AgentStep{Agent: next.Agent, Step: next.Step - 1}
+	return len(reference.listBlockers(int(next.Agent))) == 0 && (reference.config.Rules.MaxNeighbors == 0 ||
+		previous.Step == reference.config.FirstStep || len(reference.listBlockersOfSavedStep(previous)) == 0)
 }
 
 func (run *regionRun) drainBoard() {
