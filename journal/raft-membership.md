@@ -82,3 +82,10 @@ migrated replica that was recovering.
 - A founder applies its whole log before any other replica has it. If its disk is then lost too, entries that only it held are gone.
 - If every disk that held an entry of the latest term is lost, the greatest survivor can have an abandoned entry of an earlier term. A
   survivor that has committed another entry there stops as diverged.
+
+## A confirmation from a hung disk
+
+A removed replica deleted its data once a quorum of the new voters reported the removal as committed. But a follower learns of a commit before it
+has saved the entries. In 1 of 7,000 seeds with remote effects, the leader and the removed voter committed the removal while the third disk hung,
+and the deletion left those entries on one disk. The quorum must now also have applied the removal, which a replica does only after saving it.
+That needs no new field in the status. The Raft id is still retired on the earlier condition, since that keeps the log.

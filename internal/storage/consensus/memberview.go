@@ -84,12 +84,13 @@ func (r *memberView) isRetired(member *pb.ShardMember) bool {
 	return peer != nil && peer.status != nil && (peer.raftID != member.RaftId || peer.admission == admissionRolledBack)
 }
 
-// isConfirmed reports whether a quorum of other replicas knows that the newest configuration is committed. Until then
-// an election may still need the vote of the member that it removed.
-func (r *memberView) isConfirmed() bool {
+// isConfirmed reports whether a quorum of other replicas knows that the newest configuration is committed, and has
+// applied minAppliedIndex. Until then an election may still need the vote of the member that it removed.
+func (r *memberView) isConfirmed(minAppliedIndex uint64) bool {
 	return hasQuorum(r.newest, func(voter *pb.ShardMember) bool {
 		peer := r.sessions.findByRaftID(voter.RaftId)
-		return r.sessions.isLiveVoter(peer) && peer.status.Configuration.Index == r.newest.Index
+		return r.sessions.isLiveVoter(peer) && peer.status.Configuration.Index == r.newest.Index &&
+			peer.status.AppliedIndex >= minAppliedIndex
 	})
 }
 
@@ -100,10 +101,12 @@ func (r *memberView) isRaftIDRemoved() bool {
 		return r.sessions.isLive(peer) && int(peer.status.EpochCount) > len(r.self.log.history.Epochs)
 	}
 	return r.joinedRaftID == r.self.raftID && findMember(r.newest, r.self.raftID) == nil &&
-		(r.isConfirmed() || slices.ContainsFunc(r.sessions.peers, hasLaterEpoch))
+		(r.isConfirmed(0) || slices.ContainsFunc(r.sessions.peers, hasLaterEpoch))
 }
 
-// isObsolete reports whether the shard needs no replica on this node.
+// isObsolete reports whether the shard needs no replica on this node. A peer whose disk hangs can know of a commit
+// without having saved its entries, which this replica may hold for the quorum. A peer applies only what it has saved.
 func (r *memberView) isObsolete() bool {
-	return r.self.placement.isKnown() && !slices.Contains(r.listRequiredNodes(), r.self.nodeID) && r.isConfirmed()
+	return r.self.placement.isKnown() && !slices.Contains(r.listRequiredNodes(), r.self.nodeID) &&
+		r.isConfirmed(r.newest.GetIndex())
 }

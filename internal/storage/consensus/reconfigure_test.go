@@ -181,3 +181,24 @@ func TestRemovedLeaderIsDeletedDespiteItsUncommittedChange(t *testing.T) {
 	group.cutLinks()
 	group.requireSettled()
 }
+
+// Nodes 1 and 3 commit the removal of node 3. Node 2 learns of that, but has saved none of the latest entries.
+func TestRemovedReplicaIsKeptUntilAQuorumHasSavedItsRemoval(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	leader, stalled, removed := group.replicas[1], group.replicas[2], group.replicas[3]
+	group.cutLinks([2]uint64{1, 3})
+	group.runTicks(peerTimeoutTicks / 2) // A voter that is down is removed before the learner is promoted.
+	group.setPlacement(Placement{Nodes: []uint64{1, 2, 4}})
+	group.startEmpty(4)
+	require.True(t, group.runUntil(ticksPerSecond, func() bool {
+		return findMember(leader.self.log.getLastConfiguration(), removed.self.raftID) == nil
+	}))
+	stalled.isDiskStalled = true
+	group.cutLinks()
+	group.runTicks(ticksPerSecond / 2)
+	require.Nil(t, findMember(stalled.self.getCommittedConfiguration(), removed.self.raftID))
+	require.False(t, removed.GetStatus().IsRemoved)
+
+	stalled.isDiskStalled = false
+	group.requireSettled()
+}
