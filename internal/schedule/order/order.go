@@ -202,13 +202,20 @@ func (queue *Queue) CountStart() {
 	queue.peakRunningCount = max(float64(queue.runningCount), queue.peakRunningCount-1.0/decayLatencyCount)
 }
 
+func isNearLimit(route routing.Route) bool {
+	return 2*float64(route.RunningCount) >= route.GetLimits().MaxRunningCount
+}
+
 // ObserveReport processes the end of a call that occupied its slot for slotTime, which may be only an estimate.
 func (queue *Queue) ObserveReport(
 	step world.AgentStep, measurement Measurement, report *pb.CallReport, slotTime time.Duration, isSlotTimeExact bool,
 ) {
 	if report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED {
-		callTime := float64(slotTime) / float64(queue.runningCount+1)
-		queue.sampler.trial.addCallTime(step.Step, callTime, queue.config.AgentCount)
+		trial := &queue.sampler.trial
+		trial.addCall(step.Step, trialCall{
+			callTime: float64(slotTime) / float64(queue.runningCount+1), modelLatency: report.GetModelLatency(),
+			isLimited: trial.lastStep > 0 && slices.ContainsFunc(queue.config.Routes.List(), isNearLimit),
+		}, queue.config.AgentCount)
 		if measurement.pair != nil {
 			_, hasCachedCount := report.GetUsage()[pb.CachedTokensUsage]
 			if hasCachedCount || report.GetUsage()[pb.PromptTokensUsage] > 0 { // An instant response reports neither.

@@ -26,8 +26,8 @@ const (
 // block with that of one step without blocks. The block is first, so neither the growth of an
 // admission window nor steps that get faster with time look like a cache.
 type blockTrial struct {
-	// The mean call times of the block and of the calls after it. Both are empty between trials.
-	blockTime, laterTime numeric.RunningMean
+	// These describe the calls of the block and those after it. Both are empty between trials.
+	block, later trialPhase
 	// The next trial may begin when callCount reaches dueCallCount.
 	callCount, dueCallCount int64
 	// lastStep is the last step of the block, or 0 between trials.
@@ -36,29 +36,61 @@ type blockTrial struct {
 	gain float64
 }
 
+type trialCall struct {
+	// callTime is the time in the slot, divided by the number of running calls.
+	// By Little's law, the mean of those is the inverse of the throughput.
+	callTime     float64
+	modelLatency time.Duration
+	// isLimited is set if the calls of an endpoint were near its limit.
+	isLimited bool
+}
+
+type trialPhase struct {
+	callTime, modelLatency numeric.RunningMean
+	limitedCount           float64
+}
+
+func (phase *trialPhase) addCall(call trialCall) {
+	phase.callTime.AddSample(call.callTime, math.Inf(1))
+	phase.modelLatency.AddSample(float64(call.modelLatency), math.Inf(1))
+	if call.isLimited {
+		phase.limitedCount++
+	}
+}
+
+func computeGain(block, later numeric.RunningMean) float64 {
+	return (later.Value - block.Value) / max(1, later.Value+block.Value)
+}
+
+// hasExternalBottleneck reports whether the later calls were as fast as the block's, and no endpoint's limit held them
+// back. A lower throughput then stems from other runs, lost workers or overloaded servers (journal/overload.md).
+func (trial *blockTrial) hasExternalBottleneck() bool {
+	later := &trial.later
+	return later.modelLatency.Value > 0 && 2*later.limitedCount < later.callTime.SampleCount &&
+		math.Abs(computeGain(trial.block.modelLatency, later.modelLatency)) < minCacheGain/2
+}
+
 // isDue first leaves time for pairs to show a cache at no cost.
 func (trial *blockTrial) isDue(agentCount int) bool {
 	return trial.callCount >= max(trial.dueCallCount, int64(agentCount/2), minCallsBeforeTrial)
 }
 
-// addCallTime takes a call's time in its slot, divided by the number of running calls.
-// By Little's law, the mean of those is the inverse of the throughput.
-func (trial *blockTrial) addCallTime(step world.Step, callTime float64, agentCount int) {
+func (trial *blockTrial) addCall(step world.Step, call trialCall, agentCount int) {
 	trial.callCount++
 	if trial.lastStep == 0 {
 		return
 	}
 	if step <= trial.lastStep {
-		trial.blockTime.AddSample(callTime, math.Inf(1))
+		trial.block.addCall(call)
 	} else {
-		trial.laterTime.AddSample(callTime, math.Inf(1))
+		trial.later.addCall(call)
 	}
-	if trial.laterTime.SampleCount < float64(agentCount) {
+	if trial.later.callTime.SampleCount < float64(agentCount) {
 		return
 	}
-	block, later := trial.blockTime.Value, trial.laterTime.Value
-	gain := (later - block) / max(1, later+block)
-	if block == 0 || gain < max(minCacheGain, startScore*trialError/math.Sqrt(float64(agentCount))) {
+	gain := computeGain(trial.block.callTime, trial.later.callTime)
+	if trial.block.callTime.Value == 0 || trial.hasExternalBottleneck() ||
+		gain < max(minCacheGain, startScore*trialError/math.Sqrt(float64(agentCount))) {
 		gain = 0
 	}
 	gain = min(1, gain*float64(trial.depth)/float64(trial.depth-1)) // a block's first step misses
