@@ -38,6 +38,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 ## Workers and the network
 
 - [relays](relays.md): sessions on every server, and failovers with thousands of workers.
+- [collected-reports](collected-reports.md): fewer packets for thousands of small workers, and the roofline of a call.
 - [worker-sessions](worker-sessions.md): changing leaders, reconnecting and draining without repeating calls.
 - [worker-memory](worker-memory.md): bounding the memory of large requests, prompts and responses.
 - [worker-overhead](worker-overhead.md): the time and CPU between a response and the next call.

@@ -40,7 +40,7 @@ of a server's CPU time and 58% of a worker machine's. The rows were not alternat
 | Also with decisions 5 ms apart, batches 2 ms apart and pooled buffers | 21,627; every run within 0.9% of the mean; no election, timeout or repeat | All 5.8 million |
 
 The longer batches showed no gain and were dropped. The limit is now the scheduling goroutine: 99% busy in the last row, with a flat profile
-of cache misses. It took 16 µs of CPU time a call in the second row and about 28 in the last. Whether the hosts or the code caused that is open.
+of cache misses. It took 16 µs of CPU time a call in the second row and about 28 in the last. Whether the hosts or the code caused that is open. [Collected reports](collected-reports.md) later removed that limit.
 On one 32-core machine with each server pinned to four cores, the third row's code made about 31,000 calls/s in most samples, with dips to 10,000.
 
 ## Failovers at that load
@@ -69,4 +69,4 @@ machine, the full rate returned in about 1.5 s without a lost call. The new coor
 | Server CPU time a step | 272 µs | 293 µs |
 
 So one cause is that the burst of first calls now comes later, presumably through the admission ramp, and delays the first dependent calls.
-The higher steady tail is unexplained. These 14 workers use no relay. Go's scheduler and system calls take 45% of the leader's CPU time.
+These 14 workers use no relay. [Later runs](step-latency.md#why-the-p99-rose-after-de8214a) found no higher steady tail.

@@ -126,3 +126,49 @@ longest wait. de8214a was not counted, so the cause of the difference is not est
   was charged 2,097 MB of writes instead of 258 MB. Page by page, it is 264 MB.
 - **Admission control or the reservation delays dependent calls.** With 4,000 agents, ready steps waited for them only in the first 0.5 s.
 - **The servers' extra CPU time has one cause.** The profile is flat: system calls, goroutine wakeups and cold caches.
+
+## Why the p99 rose after de8214a
+
+**Only the first second changed.** These are three alternating runs of 10 steps, with a temporary histogram by the time at which a step was released.
+All records equal lockstep. The host withheld at most 0.2 cores.
+
+| p50 / p99, ms | de8214a | a2887ff9 |
+| --- | --- | --- |
+| Released in the first second | 9.7 / 79, 9.6 / 100, 8.1 / 70 | 16.1 / 233, 12.9 / 190, 11.1 / 259 |
+| Released later | 8.4 / 26.9, 6.0 / 16.0, 5.2 / 18.7 | 5.1 / 23.0, 4.3 / 23.3, 4.0 / 17.7 |
+
+In that second, 20,000 first calls each open a connection, which takes the machine about half a second. A step that is released meanwhile waits behind them.
+Runs of 3 steps on several commits show when that wait grew. The host withheld up to 1.5 cores, most in the first of each row's three runs.
+
+| Commit | Waits above 100 ms, of 40,000 | 99% of the first calls have arrived, ms |
+| --- | --- | --- |
+| de8214a | 137, 238, 149 | 562, 566, 550 |
+| 81ffa94a | 255, 309, 389 | 547, 555, 540 |
+| 83fc9d42, its child, which adds admission control | 501, 480, 462 | 661, 672, 650 |
+| 043a7f11 | 750, 947, 779 | 641, 718, 631 |
+| bb0f40c9 | 5,712, 973, 972 | 696, 660, 582 |
+| 668f91d8 | 1,017, 857, 817 | 691, 686, 733 |
+| 6d83fcee | 1,740, 1,252, 751 | 640, 641, 604 |
+| The same without the ramp: `model.calls_per_endpoint=21000` | 618, 613, 546 | 500, 507, 470 |
+
+The ramp of admission control holds the burst back for about 130 ms, and causes about half of today's long waits. It stays, because it protects a service of
+unknown capacity. The other half grew in at least two steps between de8214a and 043a7f11, which were not bisected further. The p99 of 35 steps is the
+6,800th longest wait, and the start supplies over 2,000 of those, so it moves with the start although the steady tail is unchanged.
+
+## Server CPU time against latency
+
+The targets were 130 µs of server CPU time a step, and a p50 and p99 of 3 and 12 ms, in the same run. These are runs of 10 steps at a2887ff9 with temporary
+switches. The p99 omits the first second.
+
+| Variant | Server CPU, µs a step | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Unchanged | 285, 285, 280 | 5.5, 4.5, 4.3 | 23.0, 23.3, 17.7 |
+| 4 threads for each server instead of 32 | 242, 242, 239 | 6.2, 4.7, 4.4 | 28.2, 18.7, 17.7 |
+| 2 threads | 173 | 7.7 | 33.5 |
+| 2 partial entries | 251 | 5.2 | 22.2 |
+| Every commit waits 10 ms | 159 | 12.9 | 23.9 |
+| Data in memory | 280 | 3.0 | 12.6 |
+
+**The two targets conflict.** No step has a backlog here, so every batch that saves CPU time is a wait on a critical path. Even commits of 10 ms, which triple the
+median, leave 159 µs. In the leader's profile, system calls take 27% and Go's scheduler 20%, against 7% for the coordinator's loop and 2% for the store.
+Idle threads cost 15%, but the peak rate needs them, so that is left to `GOMAXPROCS`. The latency target needs a faster disk than the one that three replicas share here.

@@ -1,7 +1,7 @@
 package dispatch
 
 // The tasks of a crowd read the same agents, which leave the CPU caches if many runs take turns call by call. So while
-// every run has a long queue, a selected run starts a burst of calls. journal/relays.md has the measurements.
+// every run has a long queue, a selected run starts a burst of calls (journal/collected-reports.md).
 const (
 	maxBurstLength = 256
 	// A burst has at most 1/burstsPerShare of a run's equal share of the slots.

@@ -10,7 +10,7 @@ import (
 
 // With thousands of small workers, the servers spend most of their time on packets: a task, a report and their TCP
 // acknowledgments for each call. So while every run has a long queue, workers collect their reports for an interval,
-// and prefetched tasks keep the slots busy meanwhile. journal/relays.md has the measurements.
+// and prefetched tasks keep the slots busy meanwhile. journal/collected-reports.md has the measurements.
 const (
 	// The interval is at most 1/reportIntervalsPerLatency of the mean latency, so that the tasks of a deep prefetch
 	// outlast it. A worker that crashes loses the results of one interval, and a pause takes one interval longer.

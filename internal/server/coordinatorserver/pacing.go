@@ -22,7 +22,7 @@ const (
 )
 
 // While workers collect their reports, no slot waits for a message between servers either. So feeds and relays send
-// this many batches in a report interval. journal/relays.md has the measurements.
+// this many batches in a report interval. journal/collected-reports.md has the measurements.
 const feedBatchesPerReportInterval, relayBatchesPerReportInterval = 2, 20
 
 // messagePacer selects the least interval between two messages in one direction of a session.
