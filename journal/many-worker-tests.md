@@ -24,9 +24,11 @@ presumably because the reset must come within milliseconds of a message. A unit 
 ## Throttling a server
 
 The overload cases first stopped each server for 90 ms in 100. On a busy machine that left an unknown share, and one run made no progress, so
-they now enforce a CPU quota (bafaedb). The quota is the milder fault. Both were measured on 8 cores, with two cases at once:
+they now enforce a CPU quota (bafaedb). A quota of 10 ms was the milder fault. Both were measured on 8 cores, with two cases at once:
 
 | Throttle | Share of a core that a server got | Cases that passed | Longest stall |
 | --- | --- | --- | --- |
 | Stopped for 90 ms in 100 | 5.0% to 11.5%, median 8% | 8 of 8 | 2.7 s |
 | 10 ms of CPU time in 100 | 9.0% to 10.4% | 8 of 8 | 1.2 s |
+
+The quota is therefore 8 ms, the median of the first. The three throttled cases then passed three times each on an oversubscribed machine.

@@ -79,9 +79,9 @@ func crashDuring(_ *harness, server *cluster.Process, action func()) {
 
 func freezeDuring(_ *harness, server *cluster.Process, action func()) { pauseDuring(action, server) }
 
-// throttleDuring leaves each of servers a tenth of its core, as a CPU quota does. The leader must keep its role.
+// throttleDuring leaves each of servers 8% of its core, as a CPU quota does. The leader must keep its role.
 func throttleDuring(h *harness, action func(), servers ...*cluster.Process) {
-	const quota, period = 10 * time.Millisecond, 100 * time.Millisecond
+	const quota, period = 8 * time.Millisecond, 100 * time.Millisecond
 	electionCount := countElections(h)
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var throttles sync.WaitGroup
