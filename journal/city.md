@@ -95,3 +95,10 @@ had an 8-core machine. The targets were 50% of the plain rate with follows, and 
 - The runs are shorter than the scenarios' 100 and 30 steps, and there are two pairs instead of three, to limit the cost of the machines. A third run of
   `follows` was stopped at 80%, at about 93,000 steps a second. The first tenth of a million-agent run is a third slower, which lowers both rates.
 - On one 8-core machine with 8 x 256 slots, 30 steps of `follows` had earlier given 16.0, 32.1 and 19.7 against 23.2, 22.3 and 21.3.
+
+## The dip at time scale 0
+
+The rate of `city` in steps a second falls several times over in the middle of the day, and we suspected the new dependencies. But `daily` falls as far
+in the same tenths, steps 115 to 201, which contain the gathering in the plaza. The servers' profiles of those tenths match too: the coordinator's loop
+has 17% and 18% of the samples, and the store 20% and 18%. Fewer steps are idle then, and a call in the plaza has hundreds of neighbors. This was one run
+of each on six cores of a shared machine, so only the shapes were compared.
