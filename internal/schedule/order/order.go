@@ -199,7 +199,8 @@ func (queue *Queue) ObserveAttempt(step world.AgentStep, endpoint *routing.Endpo
 func (queue *Queue) CountStart() {
 	const decayLatencyCount = 64
 	queue.tick++
-	queue.peakRunningCount = max(float64(queue.runningCount), queue.peakRunningCount-1.0/decayLatencyCount)
+	decay := max(1, queue.peakRunningCount/float64(queue.runningCount+1)) / decayLatencyCount
+	queue.peakRunningCount = max(float64(queue.runningCount), queue.peakRunningCount-decay)
 }
 
 func isNearLimit(route routing.Route) bool {
