@@ -43,7 +43,7 @@ func (hangs *hangLimit) observeSuccess(now time.Duration, seconds, meanSeconds f
 	if hangs.answeredCount > 2*hangs.steadyCount || 2*hangs.answeredCount < hangs.steadyCount {
 		hangs.steadyCount, hangs.steadyTime = hangs.answeredCount, now
 	}
-	if now >= hangs.expiryTime {
+	if now >= hangs.expiryTime || hangs.answeredCount > 2*hangs.cutCount {
 		hangs.limit = 0
 	} else if hangs.limit > 0 {
 		hangs.limit = max(hangs.limit, hangMargin*hangs.answeredCount+1)
