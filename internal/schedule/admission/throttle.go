@@ -32,7 +32,7 @@ const (
 //
 //	the limit has fallen     a cut goes straight to the load that the endpoint was seen to accept
 //	it has risen             the steps grow with the fifth power of the time since the last failure
-//	it was temporary         a level far below the best one searches for that every few latencies
+//	it was temporary         a level far below the best one searches for that every few latencies, and others rarely
 //
 // Two kinds of failures do not depend on load, and cut nothing: see outage and background.
 type throttle struct {
@@ -49,11 +49,15 @@ type throttle struct {
 	best                level
 	// isRising is set while the level is a guess, or the last search has raised it. wasRising is its previous value.
 	isRising, wasRising bool
+	// A cutLoad above risenLoad counts as raised.
+	risenLoad float64
 	// Since cutTime, quietCount calls have succeeded and failureCount have failed.
 	quietCount, failureCount float64
 	// The calls up to cutIndex started before cutTime, so their failures are no news.
 	cutIndex int64
 	cutTime  time.Duration
+	// The throttle has been on since onTime. Whatever the best level, a search is due from searchTime.
+	onTime, searchTime time.Duration
 	// paceTime is the nominal time of the last start. The last failure took failureDelay, and stated retryAfter.
 	pauseEndTime, paceTime, failureDelay, retryAfter time.Duration
 }
@@ -147,8 +151,17 @@ func (throttle *throttle) observeUnusedCall(end *End) {
 func (throttle *throttle) restartAt(now time.Duration, next level) {
 	throttle.level, throttle.background, throttle.outage = next, background{}, outage{}
 	throttle.cutTime, throttle.cutLoad, throttle.best = now, next.concurrency, level{}
+	throttle.onTime = now
+	throttle.scheduleSearch(now)
 	throttle.meter.restartAt(now, throttle.history.countAccepted(throttle.history.startCount), next.rate)
 	throttle.failureCount = -1 // The next failure follows none.
+}
+
+// scheduleSearch doubles the age of the throttle between searches. A limit from
+// the start then costs at most as long again as it has lasted, and a lasting one few searches.
+func (throttle *throttle) scheduleSearch(now time.Duration) {
+	minDelay := numeric.ConvertSeconds(fewCallCount * throttle.getRoundSeconds())
+	throttle.searchTime = now + max(now-throttle.onTime, minDelay)
 }
 
 // isSearching reports whether each success adds whole calls.
@@ -157,7 +170,8 @@ func (throttle *throttle) isSearching(now time.Duration) bool {
 	if throttle.outage.quotaSize >= fewCallCount { // A search would only use the quota early.
 		gain = maxGain
 	}
-	mayRise := throttle.wasRising && gain == minGain || gain*throttle.cutLoad < throttle.getBestLoad()
+	mayRise := (throttle.wasRising || now > throttle.searchTime) && gain == minGain ||
+		gain*throttle.cutLoad < throttle.getBestLoad()
 	waitSeconds := 2 * throttle.background.getProbeCost() * throttle.getRoundSeconds()
 	return throttle.isRising || mayRise && convertToSeconds(now-throttle.cutTime) > waitSeconds
 }
@@ -253,15 +267,22 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, successCou
 	}
 	wasSearching, wasQuiet := throttle.isSearching(now), throttle.getQuietRatio(now) > 1.5
 	// Among many failures, a few calls may look accepted only because their reports are late.
-	// An error can take as long as a success, so only a success ends an outage of errors.
 	acceptedCount := meter.latest.acceptedCount - meter.cut.acceptedCount
-	isConsecutive := throttle.isOn() && maxGain*acceptedCount <= throttle.failureCount ||
-		throttle.outage.isActive && end.Outcome == pb.Outcome_OUTCOME_FAILED && throttle.quietCount == 0
+	isConsecutive := throttle.isOn() && maxGain*acceptedCount <= throttle.failureCount
+	if throttle.outage.isActive && end.Outcome == pb.Outcome_OUTCOME_FAILED {
+		isConsecutive = throttle.quietCount == 0 // Errors are not polled, so only a success shows an accepted call.
+	}
 	maxDelay := numeric.ConvertSeconds(negligibleSeconds+throttle.latency) / fewCallCount
 	throttle.failureDelay = min(now-end.StartTime, maxDelay)
 	throttle.retryAfter = min(end.StepRetryAfter, maxQuotaInterval)
 	throttle.quietCount, throttle.failureCount = 0, 1
 	throttle.cutIndex, throttle.cutTime = throttle.history.startCount, now
+	if !throttle.isOn() {
+		throttle.onTime = now
+	}
+	if wasSearching || !throttle.isOn() {
+		throttle.scheduleSearch(now)
+	}
 	if isConsecutive {
 		throttle.schedulePoll(now, end, load)
 	} else {
@@ -281,6 +302,7 @@ func (throttle *throttle) correctCut(load float64) {
 	}
 	throttle.concurrency = min(throttle.concurrency, max(minWindow, load))
 	throttle.failedLoad, throttle.cutLoad = min(throttle.failedLoad, load), throttle.getLoad()
+	throttle.isRising = throttle.isRising && throttle.cutLoad > throttle.risenLoad
 	if throttle.latency == 0 && load == 0 { // An endpoint that has accepted no call has shown no limit.
 		throttle.concurrency = InitialWindow
 	}
@@ -309,8 +331,11 @@ func (throttle *throttle) cutLevel(end *End, load float64, wasSearching, wasQuie
 
 	cutLoad := throttle.getLoad()
 	throttle.wasRising = throttle.isRising
-	hasRisen := (wasSearching || wasQuiet) && restoredShare*cutLoad > throttle.cutLoad+1.0/maxGain
-	throttle.isRising = !before.isOn() || throttle.latency == 0 || hasRisen
+	throttle.risenLoad = (throttle.cutLoad + 1.0/maxGain) / restoredShare
+	if !before.isOn() || throttle.latency == 0 {
+		throttle.risenLoad, wasQuiet = -1, true
+	}
+	throttle.isRising = (wasSearching || wasQuiet) && cutLoad > throttle.risenLoad
 	if wasSearching && !throttle.isRising && load > 0 { // Searches that fail make the best level expire.
 		throttle.best.concurrency *= 1 - rateStep/2
 		throttle.best.rate *= 1 - rateStep/2

@@ -99,3 +99,39 @@ func TestAnOutageOfSlowErrorsIsNotPolled(t *testing.T) {
 	service.serveCalls(5 * time.Second)
 	require.Greater(t, service.counts[pb.Outcome_OUTCOME_FAILED], 400)
 }
+
+func TestALimitFromTheStartEndsWithinTwiceItsDuration(t *testing.T) {
+	service, freeTime := newService(128), time.Duration(0)
+	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
+		if freeTime > service.now+time.Second {
+			return rejectCall(0)
+		}
+		freeTime = max(freeTime, service.now) + time.Second/2
+		return respondInASecond(started)
+	}
+	service.serveCalls(20 * time.Second)
+	service.respond = respondInASecond
+	service.serveCalls(40 * time.Second)
+	require.Greater(t, service.serveCalls(10*time.Second), 1150)
+}
+
+func TestALimitThatCausesErrorsIsFoundAfterAnOutage(t *testing.T) {
+	service, respond, busyCount := newService(80), respondAfter(10*time.Second), 0
+	service.respond = respond
+	service.serveCalls(time.Minute)
+	for _, capacity := range []int{0, 2} {
+		service.respond = func(started *call) (time.Duration, *pb.CallReport) {
+			if busyCount >= capacity {
+				return 30 * time.Millisecond, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_FAILED}
+			}
+			latency, report := respond(started)
+			busyCount++
+			service.schedule(latency, func() { busyCount-- })
+			return latency, report
+		}
+		service.serveCalls(2 * time.Minute)
+	}
+	service.serveCalls(time.Hour) // The searches for the former level end.
+	successCount := service.serveCalls(time.Hour)
+	require.Less(t, service.counts[pb.Outcome_OUTCOME_FAILED], successCount/8)
+}
