@@ -44,3 +44,20 @@ func TestHangsThatDoNotDependOnLoadKeepAllSlotsBusy(t *testing.T) {
 		assert.Greater(t, float64(service.serveCalls(70*time.Minute)), 0.87*expectedCount, share)
 	}
 }
+
+func TestTheLimitOnHangsEndsWithItsCause(t *testing.T) {
+	service, answeringCount := newService(256), 0
+	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
+		if answeringCount == 8 {
+			return timeOutCall(started)
+		}
+		answeringCount++
+		latency, report := respondInASecond(started)
+		service.schedule(latency, func() { answeringCount-- })
+		return latency, report
+	}
+	service.serveCalls(10 * time.Minute)
+	service.respond = respondInASecond
+	service.serveCalls(90 * time.Second)
+	assert.Greater(t, service.serveCalls(10*time.Second), 2300)
+}

@@ -336,7 +336,7 @@ func (throttle *throttle) cutLevel(end *End, load float64, wasSearching, wasQuie
 		throttle.risenLoad, wasQuiet = -1, true
 	}
 	throttle.isRising = (wasSearching || wasQuiet) && cutLoad > throttle.risenLoad
-	if wasSearching && !throttle.isRising && load > 0 { // Searches that fail make the best level expire.
+	if wasSearching && load > 0 { // Searches that fail make the best level expire.
 		throttle.best.concurrency *= 1 - rateStep/2
 		throttle.best.rate *= 1 - rateStep/2
 	}
