@@ -120,7 +120,7 @@ func TestSweep(t *testing.T) {
 
 // The seeds 0 to 21 have each kind twice. The bounds guard against regressions, and are weaker than the targets.
 func TestTheFirstSeedsStayNearTheBestFixedLimits(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
+	longtest.SkipIfShort(t)
 	var shares []float64
 	for _, result := range scoreSeeds(t, 0, 2*len(backendKinds)) {
 		shares = append(shares, result.share)

@@ -275,7 +275,7 @@ func TestBottleneckNamesWhatHoldsTheRunBack(t *testing.T) {
 }
 
 func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
+	longtest.SkipIfShort(t)
 	rapid.Check(t, func(property *rapid.T) {
 		urls := []string{"http://a.invalid", "http://localhost:1", "http://c.invalid"}
 		model := &pb.Model{Urls: urls[:rapid.IntRange(1, 3).Draw(property, "urls")], RetryTimeout: durationpb.New(1e15)}

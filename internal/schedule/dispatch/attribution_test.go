@@ -62,7 +62,7 @@ func (service *service) addColdRun(agentCount, spacing int32, model *pb.Model) *
 }
 
 func TestARunKeepsItsRateBesideOneWhoseBackendIsBroken(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
+	longtest.SkipIfShort(t)
 	for name, respond := range map[string]responder{
 		"refuses connections": buildResponder(time.Millisecond, pb.Outcome_OUTCOME_UNREACHABLE),
 		"drops packets":       buildResponder(5*time.Second, pb.Outcome_OUTCOME_UNREACHABLE),
