@@ -20,7 +20,8 @@ type block struct {
 	firstStep, lastStep world.Step
 	// startTick is on the clock of lastUse.
 	startTick int64
-	sweep     *sweep
+	// sweep is nil for a block of one step.
+	sweep *sweep
 }
 
 // blockQueue orders steps so that each agent's calls follow one another closely, which keeps its prompt prefix in a

@@ -25,7 +25,8 @@ func (queue *Queue) needsSingleStepBlock() bool {
 	return queue.assumesCache() || queue.ReliesOnCache() && queue.sampler.trial.lastStep == 0
 }
 
-// MayHaveCache is true until a trial has ruled out a cache, and during each later trial.
+// MayHaveCache is true until the first trial has ended, and during each later one.
+// It stays true for a run that needs no trial, or whose MaxSkew of 1 allows none.
 func (queue *Queue) MayHaveCache() bool {
 	trial := &queue.sampler.trial
 	return queue.allowsBlocks && queue.hasSlowModel() &&
@@ -81,8 +82,10 @@ func (queue *Queue) chooseBlockDepth(firstStep world.Step) world.Step {
 
 // startBlock begins a block with first, which was the lowest step in the buckets.
 func (queue *Queue) startBlock(first world.AgentStep, depth world.Step) {
-	sweep := newSweep(queue.rules, depth, queue.config.AgentCount, queue.board.GetState)
-	added := block{firstStep: first.Step, lastStep: first.Step + depth - 1, startTick: queue.tick, sweep: sweep}
+	added := block{firstStep: first.Step, lastStep: first.Step + depth - 1, startTick: queue.tick}
+	if depth > 1 {
+		added.sweep = newSweep(queue.rules, depth, queue.config.AgentCount, queue.board.GetState)
+	}
 	queue.blocks.AddBlock(added, queue.board.GetLowestClock())
 	if depth > 1 && queue.needsTrial() {
 		queue.sampler.trial.lastStep, queue.sampler.trial.depth = added.lastStep, depth

@@ -8,8 +8,9 @@ import (
 	"outstep/internal/world"
 )
 
-// cachedLatencyCount is the number of mean latencies for which an agent is assumed to stay cached.
-// Admission control keeps the running calls at about this fraction of a small cache.
+// cachedLatencyCount is the number of mean latencies for which an agent is assumed to stay cached, since under
+// admission control a small cache holds about that many agents for each running call. At most a quarter
+// of the agents count as cached, so the sweep still orders the others.
 const cachedLatencyCount = 8
 
 func (queue *Queue) pushInOrder(step world.AgentStep) {
