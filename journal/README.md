@@ -26,6 +26,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 ## Models and spending
 
 - [admission-control](admission-control.md): the controller that finds the capacity and limits of an endpoint.
+- [latency-near-the-target](latency-near-the-target.md): a healthy backend that the window mistook for a queue.
 - [second-admission-controller](second-admission-controller.md): the generator of backends, and the previous controller.
 - [first-admission-controller](first-admission-controller.md): its predecessor, the first window, and the health of endpoints.
 - [failure-attribution](failure-attribution.md): whether a step, a path or an endpoint causes a failure.

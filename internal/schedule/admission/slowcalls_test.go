@@ -63,3 +63,21 @@ func TestCallsNearTheTimeoutUseMostOfAFiniteBackend(t *testing.T) {
 		assert.Less(t, timeoutShare, 0.1, "3%% time out without load; capacity %d", capacity)
 	}
 }
+
+func TestASmallServerWithALatencyAboveTheTargetStaysBusy(t *testing.T) {
+	const capacity, latencyCount = 8, 200
+	for _, meanSeconds := range []float64{4.5, 5, 6, 8} {
+		for seed := range uint64(5) {
+			service, random := newService(256), rand.New(rand.NewPCG(seed, 1))
+			freeTimes := make([]time.Duration, capacity)
+			service.respond = func(*call) (time.Duration, *pb.CallReport) {
+				freeTime := &freeTimes[slices.Index(freeTimes, slices.Min(freeTimes))]
+				*freeTime = max(*freeTime, service.now) +
+					numeric.ConvertSeconds(meanSeconds*math.Exp(0.1*random.NormFloat64()))
+				return *freeTime - service.now, &pb.CallReport{}
+			}
+			successCount := service.serveCalls(numeric.ConvertSeconds(latencyCount * meanSeconds))
+			assert.Greater(t, successCount, capacity*latencyCount*9/10, "%v s, seed %d", meanSeconds, seed)
+		}
+	}
+}

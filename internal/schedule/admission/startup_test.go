@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 )
 
 func TestAServerThatStartsSlowlyIsUsedFullyWithoutTimeouts(t *testing.T) {
@@ -58,4 +60,18 @@ func TestAnEndpointThatStartsLateDoesNotRaiseTheWindowOfItsPeer(t *testing.T) {
 	require.Equal(t, 1, late.serveCalls(2*time.Second))
 	early.serveCalls(10 * time.Second)
 	require.LessOrEqual(t, early.maxOpenCount, previousCount)
+}
+
+func TestAnUnlimitedBackendWithALatencyNearTheTargetIsFilledSoon(t *testing.T) {
+	const slotCount, latencyCount = 256, 50
+	for _, meanSeconds := range []float64{3.5, 4, 4.5, 5} {
+		for seed := range uint64(8) {
+			service, random := newService(slotCount), rand.New(rand.NewPCG(seed, 1))
+			service.respond = func(*call) (time.Duration, *pb.CallReport) {
+				return numeric.ConvertSeconds(meanSeconds * (0.5 + random.Float64())), &pb.CallReport{}
+			}
+			successCount := service.serveCalls(numeric.ConvertSeconds(latencyCount * meanSeconds))
+			assert.Greater(t, successCount, slotCount*(latencyCount-15), "%v s, seed %d", meanSeconds, seed)
+		}
+	}
 }

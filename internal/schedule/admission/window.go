@@ -81,6 +81,10 @@ func (round *round) getLatency() float64 {
 // isDraining is true for the last calls of a burst, which are slow without having waited.
 func (round *round) isDraining() bool { return 2*round.startCount < round.successCount }
 
+// isFilling is true while the calls increase. Goodput follows them only a latency later, so
+// the round looks saturated even without a queue.
+func (round *round) isFilling() bool { return round.startCount > minGain*round.successCount }
+
 func (window *window) getLimit() float64 {
 	return math.Round(min(window.limit, cmp.Or(window.provisionalLimit, window.limit)))
 }
@@ -90,6 +94,11 @@ func (window *window) getTarget(timeout time.Duration) float64 {
 	seconds := targetTimeoutShare * convertToSeconds(timeout)
 	minSeconds := max(minGain*window.provenSeconds, min(2*window.provenSeconds, 3*seconds))
 	return max(minSeconds, min(seconds, window.queueTargetSeconds))
+}
+
+// hasWaited reports whether a call of this latency may have been queued.
+func (window *window) hasWaited(seconds float64) bool {
+	return seconds >= minGain*minGain*window.baseSeconds
 }
 
 // advanceTime precedes each change of runningCount.
@@ -147,7 +156,7 @@ func (window *window) observeSuccess(now time.Duration, end *End, seconds, meanS
 // calls too. So they add one call for every fastResponsesPerCall, which bounds the share that they can make time out.
 func (window *window) raiseLimit(end *End, seconds, weight float64) {
 	target, count := window.getTarget(end.Timeout), window.successCount-end.Snapshot.successCount
-	if seconds < minGain*minGain*window.baseSeconds { // The call has not waited.
+	if !window.hasWaited(seconds) {
 		target = max(target, burstTimeoutShare*convertToSeconds(end.Timeout))
 	}
 	weightedCount := (window.weightedCount - end.Snapshot.weightedCount) * (1 - chanceCount/count)
@@ -218,9 +227,13 @@ func (window *window) testCut() (isProven bool) {
 	current, reference, restoredLimit := &window.current, &window.reference, window.restoredLimit
 	window.restoredLimit, window.proofRoundCount = 0, 2*InitialWindow
 	if current.getGoodput() >= reference.getGoodput()*math.Sqrt(current.getConcurrency()/reference.getConcurrency()) {
+		// Only a lower latency confirms a cut from a filling round. Without it, this round is the next reference.
+		if reference.isFilling() && minGain*current.getLatency() > reference.getLatency() {
+			window.proofRoundCount = 0
+		}
 		// A cut that has cost some goodput has nearly emptied the queue.
-		if minGain*current.getGoodput() < (1+minGain)/2*reference.getGoodput() && window.provenSeconds > 0 {
-			window.provenSeconds = min(window.provenSeconds, current.getLatency())
+		if minGain*current.getGoodput() < (1+minGain)/2*reference.getGoodput() {
+			window.provenSeconds = min(cmp.Or(window.provenSeconds, math.Inf(1)), current.getLatency())
 		} else {
 			window.provenSeconds = min(window.provenSeconds, current.getLatency()) / 2
 		}
@@ -265,9 +278,10 @@ func (window *window) adjustLimit(end *End) {
 	isNearTimeout := minGain*latency > targetTimeoutShare*convertToSeconds(end.Timeout)
 	// A short queue of few calls costs less than a cut does.
 	isWorthCutting := !isMinimal && (window.isSaturated || isNearTimeout || 2*concurrency > InitialWindow)
+	needsProof := isFull && isNearTimeout && window.proofRoundCount <= 0 &&
+		(!current.isFilling() || window.hasWaited(current.minLatency))
 	switch {
-	case isWorthCutting && isSlow && (isFull || !current.isDraining()),
-		isWorthCutting && isFull && isNearTimeout && window.proofRoundCount <= 0:
+	case isWorthCutting && (needsProof || isSlow && (isFull || !current.isDraining())):
 		window.reference, window.restoredLimit = *current, max(window.limit, concurrency)
 		window.limit, window.isSaturated = max(minWindow, min(concurrency/2, goodput*target)), true
 		window.settlingCount = float64(end.RunningCount)
