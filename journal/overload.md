@@ -39,6 +39,61 @@ The first version (5587f0e) measured only the poller. With relays, the leader's 
 only a sixth of the slots had an open call, and pausing a run took about 12 s. The coordinator's loop was 99% busy, so the backlog was presumably
 in the relays' streams, behind its queue of 256 events. That queue now holds the whole backlog, and the wait in it counts as delay.
 
+## Ten minutes, with collected reports
+
+The setup is the same, with each stub on its workers' machine. Steal was 1% to 4% on the servers, whose tunnels took about one core each.
+
+| Code | Calls/s | Runs' rates | Slowest `status`, `submit` | Elections | Checked |
+| --- | --- | --- | --- | --- | --- |
+| a2887ff9 | 30,700 for 3 minutes, then 18,500 for 5, with 14,000 at first | Not printed | Not printed | 0 | No: it was stopped |
+| With the change of f9e999de | 28,045 over 10 minutes | -0.5% to +0.8% | 0.91 s, 1.99 s | 0 | All 22,420,000 records; none of 21,340,000 calls repeated |
+
+The second run's minutes had 37,800, 33,700, 31,200, 33,800, 26,200, 39,200, 26,000, 22,300, 24,000 and 13,800 calls/s. So its mean is 72% of
+its best minute, where 90% was the aim. The scheduling goroutine was 95% busy, but in one profile of a slow minute it had a processor for only 42%
+of the time. Compactions took 21% of the leader's CPU time there, and garbage collection 16%. The bytes sent for a call varied sixfold,
+presumably with the share of the crowd's calls.
+
+Two effects amplify such a slowdown, and neither is fixed:
+
+- **Workers leave a slow server.** One machine's 1,000 workers ended 4,256 sessions in the ten minutes with "the server does not answer", and
+  3,514 more in the next two. No call was lost, but each new session costs the busy servers an announcement and rechecks.
+- **The limit undershoots.** It fell as low as 1,272 calls/s. Below 10,000 calls/s workers stop collecting reports, so each call costs more.
+
+### A cache that was not there
+
+In the first run, all runs took a [trial](gpu-order.md) with a block of 8 steps, and then at least half of them kept deep blocks for a cache that the stub
+does not have. A trial compared only throughput, which overload or a new run also lowers. The blocks put the crowd's large
+inputs first and ended the collection of reports. A trial now finds no gain if the model's latency is unchanged and no endpoint's limit applied.
+That rejected none of the 10 gains that trials found in the long tests of the planner and of admission. Why the trials start at all is open. The suspect is
+that admission times calls at the coordinator, whose own delay then looks like a queue at the endpoint.
+
+The first guess was that the rate limit had oscillated, but its metric showed no limit in those minutes.
+
+## Failovers at time scale 1
+
+This is one run at a2887ff9, with a fault every 40 s. The server returned after 12 s. Rates are those at the stubs, in samples of 250 ms.
+
+| Fault | Calls/s in the 15 s before | All workers announced, from the coordinator's start | First calls | 90% of the rate | Calls/s from then until 12 s |
+| --- | --- | --- | --- | --- | --- |
+| Killed | 12,600 | 1.3 s | 3.0 s | 3.3 s | 23,000 |
+| Frozen | 15,500 | 1.1 s | 2.6 s | 3.1 s | 27,000 |
+| Killed | 16,500 | 2.0 s | 4.0 s | 4.0 s | 31,500 |
+| Frozen | 27,600 | 1.2 s | 2.8 s | 4.3 s | 12,500 |
+
+None of 7,500,000 calls was repeated or canceled, and all 8,280,000 records equaled those of lockstep. The aims were 1 s and 2 s. The election takes about
+a second at this load, and no call starts until all 4,000 workers have announced theirs. So only sessions that outlive their coordinator could meet them.
+
+The cluster was not at a steady peak. It held 32,000 calls/s for 10 s, and then had stalls of up to a second without any fault. Their cause was
+not found; this run had the false cache's code. An earlier run, before collected reports, took 2.3 to 3.7 s in four failovers and repeated none of 4,000,000 calls.
+
+Two changes were written and dropped unmeasured: at most 65% of the sessions on a single relay, and no bound of 256 on queued announcements.
+
+## Ten thousand workers
+
+`festival` ran its first 200 steps at time scale 1 on 10,002 one-slot workers and three 8-core servers, at a2887ff9. It took 1,074.9 s, and `plan` said 1,073.0.
+Those steps precede the full plaza, and use 37% of the slots. Each server used about two cores at only 3,700 calls/s, since the workers' heartbeats
+alone are 22,000 messages a second. Steal was at most 4.5%.
+
 ## Limits
 
 - The coordinator or the median server sets the rate, whichever is slower; the runs above still used the slowest server. A coordinator whose
