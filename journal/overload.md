@@ -71,28 +71,34 @@ The first guess was that the rate limit had oscillated, but its metric showed no
 
 ## Failovers at time scale 1
 
-This is one run at a2887ff9, with a fault every 40 s. The server returned after 12 s. Rates are those at the stubs, in samples of 250 ms.
+Each run had a fault every 40 s, and the server returned after 12 s. Rates are those at the stubs, in samples of 250 ms. Times count from the fault,
+except that of the announcements, which counts from the coordinator's start.
 
-| Fault | Calls/s in the 15 s before | All workers announced, from the coordinator's start | First calls | 90% of the rate | Calls/s from then until 12 s |
+| Code | Fault | Calls/s in the 15 s before | All workers announced | First calls | First sample at 90% |
 | --- | --- | --- | --- | --- | --- |
-| Killed | 12,600 | 1.3 s | 3.0 s | 3.3 s | 23,000 |
-| Frozen | 15,500 | 1.1 s | 2.6 s | 3.1 s | 27,000 |
-| Killed | 16,500 | 2.0 s | 4.0 s | 4.0 s | 31,500 |
-| Frozen | 27,600 | 1.2 s | 2.8 s | 4.3 s | 12,500 |
+| a2887ff9 | Killed | 12,600 | 1.3 s | 3.0 s | 3.3 s |
+| | Frozen | 15,500 | 1.1 s | 2.6 s | 3.1 s |
+| | Killed | 16,500 | 2.0 s | 4.0 s | 4.0 s |
+| | Frozen | 27,600 | 1.2 s | 2.8 s | 4.3 s |
+| With the change of f9e999de | Killed | 31,600 | 2.4 s | 4.5 s | 23.8 s |
+| | Frozen | 31,800 | 0.8 s | 2.4 s | 10.7 s, and it did not last |
 
-None of 7,500,000 calls was repeated or canceled, and all 8,280,000 records equaled those of lockstep. The aims were 1 s and 2 s. The election takes about
-a second at this load, and no call starts until all 4,000 workers have announced theirs. So only sessions that outlive their coordinator could meet them.
+The runs repeated none of 7,500,000 and 5,000,000 calls, and every record equaled that of lockstep. The aims were 1 s and 2 s. An election takes about a
+second at this load, and the first calls followed the last of 4,000 announcements. Meeting the aims probably needs sessions that outlive their coordinator.
 
-The cluster was not at a steady peak. It held 32,000 calls/s for 10 s, and then had stalls of up to a second without any fault. Their cause was
-not found; this run had the false cache's code. An earlier run, before collected reports, took 2.3 to 3.7 s in four failovers and repeated none of 4,000,000 calls.
+Only the second run was at the peak, where all three servers are needed. One relay then carried up to 3,650 sessions, and the new coordinator's loop was
+nearly always busy. After the kill, the rate limit fell to 1,200 calls/s, and was lowest after the server had returned.
+
+The first run held 32,000 calls/s for 10 s, and then had stalls of up to a second without any fault. Their cause was not found. An earlier run,
+before collected reports, took 2.3 to 3.7 s in four failovers and repeated none of 4,000,000 calls. Whether collected reports slow the recovery was not isolated.
 
 Two changes were written and dropped unmeasured: at most 65% of the sessions on a single relay, and no bound of 256 on queued announcements.
 
 ## Ten thousand workers
 
 `festival` ran its first 200 steps at time scale 1 on 10,002 one-slot workers and three 8-core servers, at a2887ff9. It took 1,074.9 s, and `plan` said 1,073.0.
-Those steps precede the full plaza, and use 37% of the slots. Each server used about two cores at only 3,700 calls/s, since the workers' heartbeats
-alone are 22,000 messages a second. Steal was at most 4.5%.
+Those steps precede the full plaza, and use 37% of the slots. Each server used about two cores at only 3,700 calls/s, presumably for the workers'
+22,000 heartbeats a second. Steal was at most 4.5%.
 
 ## Limits
 
