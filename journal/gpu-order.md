@@ -150,7 +150,10 @@ hardly hit, while the best lockstep started its cached agents first. d22dc86e ch
 | Before | 44.02 | 28.03 | 10.18 | 55% | 3.1 |
 | After | 43.88 | 27.95 | 10.36 | 79% | 2.3 |
 
+`cache-5000` with 1,000 slots went from 4,921 to 4,928 s, and `cache-2500` from 7,380 to 7,457 s.
 The plain stub's times are identical, on `festival` with 1,000 and 4,000 slots and on `daily` with 1,000. Of the fault matrix, the 190 cases with a
 straggler, temporal blocks or overload passed; three more could not be built on that machine.
 
 **Limits.** At a lookahead of 1, outstep still loses 3%, and 10% with 500 agents on one GPU. Those 6 agents take 2.9 s on two GPUs, against 2.2 s in lockstep.
+
+The [runs on real processes](../docs/performance.md#on-modeled-gpus) used d22dc86e's scheduler first and 52e9dfac second, with under 0.3% of steal.

@@ -123,3 +123,41 @@ times were 210.9, 196.9 and 186.1 s (0.88). These are 5 steps with default flags
 
 The second cause is not established. In that later series the host's speed changed by a factor of 1.7, and lockstep beside outstep took 124.7 and 78.9 s,
 against 124.4 and 74.8 s alone and 139.9 and 77.1 s without a barrier. With `--threads 7`, outstep took 132.3 s, and lockstep 105.8 and 112.3 s.
+
+## The cost of sharing a CPU
+
+Three runs of 52e9dfac on 32 AMD EPYC cores, with all cases behind the proxy and under 0.4% of steal, repeated the loss:
+
+| outstep | Lockstep, 4 calls | Lockstep, 16 calls | Speedup over the better one |
+| --- | --- | --- | --- |
+| 167.8 | 133.6 | 134.4 | 0.80 |
+| 141.8 | 120.6 | 115.5 | 0.81 |
+| 118.0 | 98.3 | 106.9 | 0.83 |
+
+The host's speed drifts too much for whole runs to separate the causes. So on 8 cores, one server generated 60 tokens 40 times, beside an `outstep run` whose calls
+a mock held open. Its processes were stopped with SIGSTOP for every other request. These are the mean milliseconds for each token:
+
+| | Stopped | Running | Cost |
+| --- | --- | --- | --- |
+| Default flags | 12.1 | 14.3 | 18%, and slower in 19 of 20 pairs |
+| `--threads 7` | 12.5 | 13.7 | 9% |
+| outstep under `SCHED_BATCH` | 13.0 | 14.4 | 10% |
+| outstep under `SCHED_IDLE` | 12.4 | 14.3 | 15% |
+
+**That accounts for most of the loss.** The server's threads meet at a barrier after each operation, so probably all of them wait while one is preempted.
+On a loaded machine, each waiting outstep server made 1,700 to 2,000 context switches a second, and all processes together used 23% of a core, or 18% with
+`GOMAXPROCS=1`. The servers have many timers of 25 to 100 ms, on which failure detection depends, so we changed neither those nor the scheduling policy.
+
+The other candidates are small. In 5 steps on that machine, outstep took 94.8 s, lockstep 78.2 s with 4 calls and 82.0 s with 16, and the same requests without
+a barrier 84.9 s. Each computed 15,054 to 15,059 prompt tokens, which excludes the affinity of slots. No call was open for 0.5 s, which covers the cluster's start and stop.
+
+The window does fall to 2 calls for 13 to 20 s after the first step, because until 32 calls have ended it is the goodput times a sixteenth of the timeout.
+We had taken that for the cause, but fixing the window gains nothing. With `--threads 7`, alternately:
+
+| Case | Seconds |
+| --- | --- |
+| outstep | 100.3, 106.6, 106.0 |
+| outstep with `calls_per_endpoint: 16` | 110.3, 102.5, 102.6 |
+| Lockstep, 16 calls | 99.2, 105.4, 88.4 |
+
+No run had outstep on another machine than the server.
