@@ -180,7 +180,7 @@ So no ablation allowed a deletion. The search was not ablated.
 
 ## Unseen backends and real processes
 
-Seeds 1,000,000 to 1,000,999 ran once, at 2e52809. [The manual](../docs/performance.md#backends-with-limits) has their distribution. 112 are below
+Seeds 1,000,000 to 1,000,999 ran once, at 2e52809. Their shares had a median of 98.6%, and were 84% and 50% at the worst 10% and 1%. 112 are below
 85%, 124 of 399 recover too slowly, 255 exceed 0.05 failures a call, 41 repeat a call, and 7 of 113 fall below 95% beside a broken run.
 The worst two collapse into timeouts: 1000092 (GPUs, 7%) and 1000331 (a shared server with calls of 45 s, 11%). They were not investigated, so
 that these seeds stay unseen.
