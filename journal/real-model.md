@@ -139,7 +139,7 @@ a mock held open. Its processes were stopped with SIGSTOP for every other reques
 
 | | Stopped | Running | Cost |
 | --- | --- | --- | --- |
-| Default flags | 12.1 | 14.3 | 18%, and slower in 19 of 20 pairs |
+| Default flags | 12.1 | 14.3 | 18%, and slower in 18 of 20 pairs |
 | `--threads 7` | 12.5 | 13.7 | 9% |
 | outstep under `SCHED_BATCH` | 13.0 | 14.4 | 10% |
 | outstep under `SCHED_IDLE` | 12.4 | 14.3 | 15% |
