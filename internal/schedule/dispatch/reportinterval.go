@@ -50,7 +50,9 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 			lowestLatency = min(cmp.Or(lowestLatency, latency), latency)
 		}
 	}
-	if readyCount < policy.MinReadyStepsPerSlot*cluster.SlotCount || int(callsPerSecond) < policy.MinCallsPerSecond {
+	// If an overload has lowered the rate, a message for each report would lower it further.
+	isLoadLow := int(callsPerSecond) < policy.MinCallsPerSecond && cluster.StartRateLimit == 0
+	if readyCount < policy.MinReadyStepsPerSlot*cluster.SlotCount || isLoadLow {
 		return 0
 	}
 	return min(lowestLatency/reportIntervalsPerLatency, maxReportInterval)

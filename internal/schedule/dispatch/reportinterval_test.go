@@ -91,6 +91,14 @@ func TestReportInterval_RequiresManyWorkersAndAHighRate(t *testing.T) {
 	}
 }
 
+func TestReportInterval_ContinuesAtTheLowRateOfOverloadedServers(t *testing.T) {
+	sweep := newSweepFixture(t, minBatchingWorkerCount, 3*sweepLatency)
+	require.Zero(t, sweep.GetStatistics().ReportInterval)
+	sweep.statistics.StartRateLimit = minBatchingCallsPerSecond / 2
+	sweep.finishRunningCalls(3 * sweepLatency)
+	require.Positive(t, sweep.GetStatistics().ReportInterval)
+}
+
 func TestReportInterval_EndsForARunThatNeedsFreeSlots(t *testing.T) {
 	for name, addRun := range map[string]func(*sweepFixture) *Run{
 		"short queue": func(sweep *sweepFixture) *Run { return sweep.addIsolatedAgents(10, &pb.Model{}) },
