@@ -24,8 +24,15 @@ The machines' tunnels use their cores too. The hosts withheld at most 0.15 cores
 | a2887ff9 | 60 | 31,216 | -0.6%, +0.8% | 83% | 74 + 47 + 47 |
 | | 60 | 31,417 | -0.7%, +0.7% | 62% | 63 + 47 + 48 |
 | | 60 | 31,212 | -0.5%, +0.8% | 71% | 66 + 40 + 54 |
+| With f9e999de, unchecked | 240 | 27,606 | -0.5%, +0.4% | 78% | 83 + 58 + 64 |
+| c6b766d8, and reports collected under a rate limit | 240 | 30,288 | -0.3%, +0.3% | 63% | 68 + 50 + 56 |
+| | 240 | 30,613 | -0.3%, +0.3% | 71% | 72 + 51 + 57 |
 
-Every record equaled that of lockstep, and no run had an election, an ended session or a repeated call.
+In the checked runs, every record equaled that of lockstep, and there was no election, session timeout or repeated call.
+
+The unchecked run saturated its loop after three minutes, and varied between 5,000 and 32,000 calls/s until our timeout ended it. Whenever the overload limit fell below
+about 10,000 calls/s, workers stopped collecting reports, which made each call more expensive. They now continue under a limit. The last two runs stayed near the full rate
+and do not isolate that change, so its gain is unmeasured. One more run of the unchecked build was stopped after two minutes, at about 31,000 calls/s.
 
 **A window of 60 s flatters.** It falls within each run's first trial of temporal blocks, which has fewer of the crowd's calls than whole steps have. After about four minutes,
 a2887ff9 also mistook its own bottleneck for a prefix cache ([overload](overload.md)).

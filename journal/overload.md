@@ -57,7 +57,7 @@ Two effects amplify such a slowdown, and neither is fixed:
 
 - **Workers leave a slow server.** One machine's 1,000 workers ended 4,256 sessions in the ten minutes with "the server does not answer", and
   3,514 more in the next two. No call was lost, but each new session costs the busy servers an announcement and rechecks.
-- **The limit undershoots.** It fell as low as 1,272 calls/s. Below 10,000 calls/s workers stop collecting reports, so each call costs more.
+- **The limit undershoots.** It fell as low as 1,272 calls/s. Below 10,000 calls/s workers also stopped collecting reports, which [they no longer do](collected-reports.md#result).
 
 ### A cache that was not there
 

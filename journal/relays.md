@@ -40,7 +40,7 @@ of a server's CPU time and 58% of a worker machine's. The rows were not alternat
 | Also with decisions 5 ms apart, batches 2 ms apart and pooled buffers | 21,627; every run within 0.9% of the mean; no election, timeout or repeat | All 5.8 million |
 
 The longer batches showed no gain and were dropped. The limit is now the scheduling goroutine: 99% busy in the last row, with a flat profile
-of cache misses. It took 16 µs of CPU time a call in the second row and about 28 in the last. Whether the hosts or the code caused that is open. [Collected reports](collected-reports.md) later removed that limit.
+of cache misses. It took 16 µs of CPU time a call in the second row and about 28 in the last. Whether the hosts or the code caused that is open. [Collected reports](collected-reports.md) later raised that limit.
 On one 32-core machine with each server pinned to four cores, the third row's code made about 31,000 calls/s in most samples, with dips to 10,000.
 
 ## Failovers at that load

@@ -172,3 +172,6 @@ switches. The p99 omits the first second.
 **The two targets conflict.** No step has a backlog here, so every batch that saves CPU time is a wait on a critical path. Even commits of 10 ms, which triple the
 median, leave 159 µs. In the leader's profile, system calls take 27% and Go's scheduler 20%, against 7% for the coordinator's loop and 2% for the store.
 Idle threads cost 15%, but the peak rate needs them, so that is left to `GOMAXPROCS`. The latency target needs a faster disk than the one that three replicas share here.
+
+With 35 steps, three runs of c6b766d8 with a later change to collected reports had 298, 294 and 299 µs, a p50 of 3.6, 3.8 and 3.6 ms, and a p99 of 18.9, 20.4 and 16.7 ms.
+Their peak rates were 127,700, 116,200 and 124,800 steps/s, alternating with 127,100, 119,800 and 132,600 for 668f91d8. The host withheld about half a core from the second pair.
