@@ -31,8 +31,8 @@ The machines' tunnels use their cores too. The hosts withheld at most 0.15 cores
 In the checked runs, every record equaled that of lockstep, and there was no election, session timeout or repeated call.
 
 The unchecked run saturated its loop after three minutes, and varied between 5,000 and 32,000 calls/s until our timeout ended it. Whenever the overload limit fell below
-about 10,000 calls/s, workers stopped collecting reports, which made each call more expensive. They now continue under a limit. The last two runs stayed near the full rate
-and do not isolate that change, so its gain is unmeasured. One more run of the unchecked build was stopped after two minutes, at about 31,000 calls/s.
+about 10,000 calls/s, workers stopped collecting reports, which made each call more expensive. They now continue under a limit. No limit applied in the last two runs,
+so the gain of that change is unmeasured, and it does not explain their higher rate. One more run of the unchecked build was stopped after two minutes, at about 31,000 calls/s.
 
 **A window of 60 s flatters.** It falls within each run's first trial of temporal blocks, which has fewer of the crowd's calls than whole steps have. After about four minutes,
 a2887ff9 also mistook its own bottleneck for a prefix cache ([overload](overload.md)).

@@ -53,7 +53,7 @@ its best minute, where 90% was the aim. The scheduling goroutine was 95% busy, b
 of the time. Compactions took 21% of the leader's CPU time there, and garbage collection 16%. The bytes sent for a call varied sixfold,
 presumably with the share of the crowd's calls.
 
-Two effects amplify such a slowdown, and neither is fixed:
+Two effects amplify such a slowdown:
 
 - **Workers leave a slow server.** One machine's 1,000 workers ended 4,256 sessions in the ten minutes with "the server does not answer", and
   3,514 more in the next two. No call was lost, but each new session costs the busy servers an announcement and rechecks.
