@@ -59,6 +59,19 @@ probably because keys arrive out of order. We kept it because a real network len
 records/s where one restored 287,000, in one run each. Servers peaked at 0.7 to 1.3 GiB. Ingesting finished table files would pass
 this bound, but needs a second replication path.
 
+## Inbox backlogs
+
+The reader first checked only that a backlog's key was due, in range and above the agent's cursor. A file without the named message passed.
+
+| Option | Memory | Result |
+| --- | --- | --- |
+| Keep the key of every undelivered message | Grows with the file while a recipient sleeps | Not built |
+| Look each backlog up on the shards after staging | A key for each backlog, and a read for each | Not built. It would miss a lost message before the named one. |
+| **Repeat the delivery with counts** | 24 bytes an agent, 16 for each message of the last `lookahead` steps, and 12 for each 1,000 due ones | Exact |
+
+A call takes all due messages or exactly 1,000, so only every 1,000th can become a backlog. The reader thus knows the backlog that each
+call must have, and also refuses one that is missing. Its effect on the time of a restore was not measured.
+
 ## Liveness of an upload
 
 The client ends a request after 5 s of silence, and took written bytes as a sign of life. A well-compressed file fits in the socket

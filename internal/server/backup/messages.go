@@ -54,6 +54,8 @@ func (reader *Reader) ReadCarriedMessages(visit func([]*pb.Message) error) error
 			}
 			previousKey = message.GetKey()
 			reader.cut.addCarriedMessage(spec, previousKey)
+			recipient := world.AgentIndex(previousKey.GetRecipient())
+			reader.inboxes.addCarriedMessage(pendingMessage{recipient, previousKey.GetMessageKey()})
 		}
 		if err := visit(messages); err != nil {
 			return err
@@ -90,8 +92,7 @@ func checkBody(body []byte) error {
 
 // checkMessages checks the message bodies and the inbox backlog of the agent's next record.
 func (reader *Reader) checkMessages(record *world.Record) error {
-	cut := reader.cut
-	if cut.rules.Lookahead == 0 {
+	if reader.inboxes == nil {
 		return nil // RunSpec.ValidateSections has refused both.
 	}
 	for _, body := range record.Send.All() {
@@ -99,23 +100,5 @@ func (reader *Reader) checkMessages(record *world.Record) error {
 			return fmt.Errorf("step %d of agent %d: %w", record.Step, record.Agent, err)
 		}
 	}
-	cursor := &reader.inboxCursors[record.Agent]
-	if key := record.InboxBacklog; key.Step > 0 {
-		isDue := key.Step+cut.rules.Lookahead <= record.Step
-		if !isDue || key.Compare(*cursor) <= 0 || !cut.isPossibleMessageKey(key) {
-			return fmt.Errorf("step %d of agent %d: the inbox backlog is not a due, undelivered message",
-				record.Step, record.Agent)
-		}
-	}
-	if !record.IsSpan() || !record.Idle.NeverWakes() { // Such a span keeps the backlog of its source.
-		*cursor = record.GetInboxCursor(cut.firstStep, cut.rules.Lookahead)
-	}
-	return nil
-}
-
-func (cut *cut) isPossibleMessageKey(key world.MessageKey) bool {
-	if key.Step <= cut.firstStep { // A carried message has an ordinal in place of its sender.
-		return key.SendIndex == 0
-	}
-	return int(key.Agent) < len(cut.agents) && key.SendIndex < world.MaxSendCount
+	return reader.inboxes.addRecord(record)
 }

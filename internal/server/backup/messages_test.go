@@ -46,8 +46,7 @@ func TestTheReaderRefusesImpossibleMessages(t *testing.T) {
 		key := &pb.MailboxKey{Step: step, Sender: sender, SendIndex: sendIndex}
 		return func() { source.records[3*min(step, 2)].InboxBacklog = key.GetMessageKey() }
 	}
-	require.NoError(t, readFork(setBacklog(2, 2, 1)))
-	require.NoError(t, readFork(setBacklog(1, 1000, 0)), "a carried message has an ordinal in place of its sender")
+	require.NoError(t, readFork(func() {}))
 	for _, testCase := range []struct {
 		expected string
 		corrupt  func()
@@ -57,6 +56,8 @@ func TestTheReaderRefusesImpossibleMessages(t *testing.T) {
 		{"compact JSON", setBody("\"\xff\"")},
 		{"compact JSON", func() { carried.Body = []byte("1}") }},
 		{"bytes of from", func() { carried.From = "" }},
+		{"inbox backlog", setBacklog(2, 2, 1)},
+		{"inbox backlog", setBacklog(1, 1000, 0)},
 		{"inbox backlog", setBacklog(3, 0, 0)},
 		{"inbox backlog", setBacklog(2, 3, 0)},
 		{"inbox backlog", setBacklog(2, 2, world.MaxSendCount)},

@@ -24,8 +24,8 @@ type Reader struct {
 	// block is the first unconsumed block, or nil at the end.
 	block *pb.BackupBlock
 	cut   *cut
-	// inboxCursors is indexed by agent. It is empty without lookahead.
-	inboxCursors []world.MessageKey
+	// inboxes is nil without lookahead.
+	inboxes *inboxTracker
 	// visitSpan is set by ReadRecords.
 	visitSpan func(*world.Record) error
 }
@@ -46,6 +46,9 @@ func NewReader(readBlock func() (*pb.BackupBlock, error)) (*Reader, error) {
 		return nil, backupfile.NewInvalidError("header: %w", err)
 	}
 	reader.cut = newCut(reader.Header, func(span *world.Record) error { return reader.visitSpan(span) })
+	if lookahead := reader.cut.rules.Lookahead; lookahead > 0 {
+		reader.inboxes = newInboxTracker(int(spec.GetAgentCount()), reader.cut.firstStep, lookahead)
+	}
 	return reader, reader.advanceBlock()
 }
 
@@ -90,8 +93,8 @@ func (reader *Reader) ReadRecords(visit func(record *world.Record, encoded []byt
 		visitErr = visit(record, encoded)
 		return visitErr
 	}
-	if spec := reader.Header.GetRun().GetSpec(); spec.GetLookahead() > 0 {
-		reader.inboxCursors = make([]world.MessageKey, spec.GetAgentCount())
+	if reader.inboxes != nil {
+		reader.inboxes.sortPending()
 	}
 	reader.visitSpan = func(span *world.Record) error { return visitRecord(span, world.AppendRecord(nil, span)) }
 	for len(reader.block.GetRecords()) > 0 {
@@ -118,7 +121,7 @@ func (reader *Reader) decodeIntoCut(batch []byte, visit func(*world.Record, []by
 			return err
 		}
 		verdict, err := reader.cut.offerRecord(record)
-		if err == nil {
+		if err == nil && verdict != verdictExcluded {
 			err = reader.checkMessages(record)
 		}
 		if err == nil && verdict == verdictIncluded {
