@@ -52,6 +52,53 @@ slots that a connected neighbor freed at the end of a step. On 40 slots, such a 
 of 855; one with isolated agents lost nothing. Two remedies were rejected without being built. Never lending those slots would cost a healthy
 run a calculated 11 to 13% in these cases, permanently. Canceling the calls would pay twice whenever a model merely becomes slower.
 
+## A fourth cause: the run
+
+A service may reject every call of one run, whose key is over its quota, and serve another run at the same URL. The rejected run holds
+no slot, so it got every poll, and the controller saw an outage. These are virtual-time figures on 40 slots with calls of 1 s:
+
+| Case | Before | After |
+| --- | --- | --- |
+| The served run's share of its rate alone, over two minutes, with `Retry-After` of none, 1 s, 20 s or an hour | 2 to 3% | 98.8 to 100.4% |
+| The same, if both runs were served until then; this includes the transition | 2 to 4% | 95.4 to 97.6% |
+| A run that joins a rejected one, calls in a minute | 9 | Over 2,280 of 2,400 |
+| All of 2 or 8 runs get `Retry-After: 20`, rejections in 200 s | 10 | 10 |
+
+From a run's third consecutive rejection, it is presumed to be the cause if another run has calls for that endpoint and has had fewer.
+Its rejections are then hidden from the controller, as those of a step are. It waits for `Retry-After` and a backoff, and makes one call
+at a time. If the endpoint is the cause, the other runs are soon rejected too, and the presumption ends. The controller is unchanged.
+
+Wrong guess: that such a rejection can always be hidden. During a real outage, one run reached its third rejection before the other.
+The controller took that poll for accepted and admitted 40 calls, so the last row was 50 and 54. It now sees every rejection while the
+endpoint itself is rejecting.
+
+Three options were rejected without being built:
+
+- Requiring proof, as for a step: a later call of another run has succeeded. That takes one latency, in which the controller has already cut and paused.
+- An endpoint for each run. Runs would no longer share a window, and `calls_per_endpoint` would not count them all.
+- A second controller for each run and endpoint. It would also learn a limit on one key, but each call would need two admissions.
+
+Seeds 0 to 175 of the sweep show the cost under limits that really are shared. All 100 with one run have identical scores. For the 76 with several,
+the mean share is 100.7% before and 100.8% after, and failures rose from 0.0219 to 0.0235 a call. Misses of the share and of the failures
+stayed at 7 and 12, and those of recovery fell from 15 to 12. The largest losses that were inspected are one phase of seed 95, a limit with
+`Retry-After: 60`, from 101% to 67%, and the failures of seed 9, from 0.48 to 0.58.
+
+A run that is rejected only in part, or gets errors, still slows its neighbor, which makes 40 calls/s alone:
+
+| The other run | Before | After | With `max_calls_per_second: 1.5` on that run |
+| --- | --- | --- | --- |
+| Has a quota of 100 calls a minute | 2.6 | 35.1 | 38.6 |
+| Has a limit of 2 calls/s | 1.5 | 6.5 | 38.6 |
+| Gets 500 for every call | 1.25 | 1.25 | 40.0 |
+
+Each success of the limited run lets two more rejections reach the controller. Errors are left out because one call at a time would
+delay the pause that repeated errors must cause.
+
+## The bottleneck during a Retry-After
+
+One step with `Retry-After: 3600` stopped its run for an hour, and the status said `dependencies`, since the endpoint had served new steps.
+It now says `backend` once no step is ready, more steps are delayed than running, and one of them waits for a `Retry-After`.
+
 ## Slow agents or a hung worker
 
 Rotation put every fourth agent on the same worker of four, and a full worker cannot be probed. In the first step, the two cases were

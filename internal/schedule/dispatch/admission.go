@@ -45,7 +45,7 @@ func (run *Run) hasTimedOut(now time.Duration, call *call, outcome pb.Outcome) b
 }
 
 // updateEndpoint processes the report of a call whose state does not reflect it yet.
-func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallReport, isCausedByStep bool) {
+func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallReport, cause failureCause) {
 	endpoint := call.endpoint
 	end := admission.End{
 		Snapshot: call.snapshot, StartTime: call.startTime, IsStartTimeKnown: call.isStartTimeKnown,
@@ -58,8 +58,8 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	if end.HasPrefixCache {
 		end.WasEvicted = run.ready.WasEvicted(call.measurement, report)
 	}
-	if isCausedByStep { // It is no evidence about the endpoint.
-		end.IsStepFailure = end.Outcome == pb.Outcome_OUTCOME_REJECTED || report.GetHttpStatus() != 0
+	if cause.isStep || cause.isRun { // It is no evidence about the endpoint.
+		end.IsStepFailure = !cause.isRun && (end.Outcome == pb.Outcome_OUTCOME_REJECTED || report.GetHttpStatus() != 0)
 		end.Outcome = pb.Outcome_OUTCOME_CANCELED
 	}
 	end.HasTimedOut = run.hasTimedOut(now, call, end.Outcome)
@@ -86,6 +86,7 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 
 // cancelRetryAfter lets an operator who has raised a quota override a long Retry-After.
 func (run *Run) cancelRetryAfter() {
+	run.rejections = runRejections{}
 	for _, route := range run.routes.List() {
 		route.UpdateController(admission.Controller.CancelRetryAfter)
 	}

@@ -2,17 +2,20 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/routing"
 )
 
-// A failed call has three possible causes. Each is acted on from routing.FailureThreshold consecutive failures, and
+// A failed call has four possible causes. Each is acted on from routing.FailureThreshold consecutive failures, and
 // the action reaches no further than the cause (journal/failure-attribution.md).
 //
 //	cause     evidence                                      action
 //	step      it keeps failing while new steps succeed      it alone backs off, and finally pauses its run
+//	run       its calls are rejected, and another run's     it alone backs off, and then makes one call at a time
+//	          calls to that endpoint are not
 //	path      one worker's calls to one endpoint fail       that worker gets no calls to that endpoint
 //	endpoint  all its calls fail                            routing avoids it, its Retry-After applies to
 //	                                                        all steps, and its run yields slots to other runs
@@ -25,8 +28,11 @@ const (
 	slotsPerProbe = 64
 )
 
+// failureCause has a field set if the failure is attributed to its step or run, and not to its endpoint.
+type failureCause struct{ isStep, isRun bool }
+
 // attributeOutcome processes the report of a call whose state does not reflect it yet.
-func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallReport) (isCausedByStep bool) {
+func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallReport) (cause failureCause) {
 	attempts, retry := &call.endpoint.FirstAttempts, run.agents[call.Agent].retry
 	switch outcome := report.GetOutcome(); outcome {
 	case pb.Outcome_OUTCOME_SUCCEEDED:
@@ -35,18 +41,54 @@ func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallR
 		}
 		run.observeSuccess(now, call)
 	case pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED:
+		cause.isStep = retry != nil && outcome != pb.Outcome_OUTCOME_UNREACHABLE &&
+			retry.failureCount+1 >= routing.FailureThreshold && attempts.HaveSucceededSince(retry.firstStartTime)
+		if outcome == pb.Outcome_OUTCOME_REJECTED && report.GetHttpStatus() != statusConflict {
+			run.countRejection(now, call, report, cause.isStep)
+			// The controller of an endpoint that rejects all calls would take a hidden rejection for an accepted poll.
+			cause.isRun = run.rejections.isCausedByRun && !call.endpoint.IsRejecting()
+		} else { // A server that answers only batches lets every single call time out.
+			run.rejections.isCausedByRun = false
+		}
+		if cause.isStep || cause.isRun {
+			return cause
+		}
 		if retry == nil {
 			attempts.AddFailure(call.startTime, uint64(call.id))
-		} else if outcome != pb.Outcome_OUTCOME_UNREACHABLE && retry.failureCount+1 >= routing.FailureThreshold &&
-			attempts.HaveSucceededSince(retry.firstStartTime) {
-			return true
 		}
 		// A rejection has crossed the path. The failure of a speculative call must not take a path from ordinary calls.
 		if outcome != pb.Outcome_OUTCOME_REJECTED && !call.kind.isSpeculative() {
 			run.countPathFailure(now, call, report)
 		}
 	}
-	return false
+	return cause
+}
+
+// runRejections describes the rejections of a run's calls since its latest success.
+type runRejections struct {
+	count int
+	// isCausedByRun applies to the latest one. The run then starts no call before retryTime.
+	isCausedByRun bool
+	retryTime     time.Duration
+}
+
+// countRejection presumes that the run is the cause, as with a key that is over its quota, while another run has
+// calls for the endpoint that are not rejected. If the endpoint is the cause, that run is soon rejected too.
+func (run *Run) countRejection(now time.Duration, call *call, report *pb.CallReport, isCausedByStep bool) {
+	rejections := &run.rejections
+	if !isCausedByStep {
+		rejections.count++
+	}
+	rejections.isCausedByRun = rejections.count >= routing.FailureThreshold &&
+		slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool {
+			return other.rejections.count < routing.FailureThreshold && other.isRunning() &&
+				(other.countCallsInFlight() > 0 || other.ready.Len() > 0) && other.routes.Contains(call.endpoint)
+		})
+	if rejections.isCausedByRun {
+		retryAfter := routing.GetSharedRetryAfter(report.GetRetryAfter().AsDuration(), rejections.count)
+		rejections.retryTime = now + retryAfter + run.dispatcher.drawBackoff(rejections.count)
+		run.dispatcher.scheduleDecision(now, rejections.retryTime)
+	}
 }
 
 // pathOutcome names a path of a worker, and the time at which a call on it ended.
@@ -63,6 +105,7 @@ func (run *Run) observeSuccess(now time.Duration, call *call) {
 	call.endpoint.ResetPath(&call.worker.Worker)
 	call.worker.lastSuccess = pathOutcome{call.endpoint, now}
 	run.retries.lastSuccessTime, run.retries.quotaErrors = now, failureSeries{}
+	run.rejections = runRejections{}
 	run.agents[call.Agent].HasSucceeded = true
 }
 
@@ -125,7 +168,7 @@ func (dispatcher *Dispatcher) suspendPaths(worker *worker, endpoints []*routing.
 
 // limitSlots sets each Run.maxSlotCount. A call to an endpoint that is failing, or has never answered, may hold
 // its slot until model.timeout. So a run with only such endpoints leaves the other runs all slots that they can use.
-func (dispatcher *Dispatcher) limitSlots() {
+func (dispatcher *Dispatcher) limitSlots(now time.Duration) {
 	slotCount, neededCount := dispatcher.statistics.SlotCount, 0
 	for _, run := range dispatcher.activeRuns {
 		if run.isRunning() && run.routes.HasWorkingRoute(false) {
@@ -140,6 +183,12 @@ func (dispatcher *Dispatcher) limitSlots() {
 		fitsInShare := int(run.agentCount)*len(dispatcher.activeRuns) <= slotCount
 		if neededCount > 0 && !run.routes.HasWorkingRoute(run.wasUncontended || fitsInShare) {
 			run.maxSlotCount = max(1, slotCount/slotsPerProbe, slotCount-neededCount)
+		}
+		if rejections := &run.rejections; rejections.isCausedByRun {
+			run.maxSlotCount = 1
+			if now < rejections.retryTime {
+				run.maxSlotCount = 0
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
@@ -266,4 +267,107 @@ func TestARetryAfterDoesNotRetainARemovedRun(t *testing.T) {
 	runtime.GC()
 	require.True(t, board.Value() == nil) //nolint:testifylint // Nil would print the whole scoreboard.
 	require.Empty(t, fixture.takeStarts(25*time.Hour))
+}
+
+func TestARunKeepsItsRateBesideOneThatTheSameEndpointRejects(t *testing.T) {
+	for _, retryAfter := range []time.Duration{0, time.Second, 20 * time.Second, time.Hour} {
+		for _, spacing := range []int32{1, 1000} {
+			for _, wasHealthy := range []bool{false, true} {
+				name := fmt.Sprintf("retryAfter %s, spacing %d, wasHealthy %v", retryAfter, spacing, wasHealthy)
+				service := newServiceWithoutRuns(t, 20, 2)
+				service.addColdRun(100, spacing, buildModelAt("a"))
+				service.serveCalls(20 * time.Second)
+				expectedCount := service.serveCalls(2 * time.Minute)
+				rejected := service.addColdRun(100, 1000, buildModelAt("a"))
+				if wasHealthy {
+					service.serveCalls(20 * time.Second)
+				}
+				service.injectFault(buildRejection(retryAfter), func(start Start) bool { return start.Run == 2 })
+				assert.Greater(t, service.serveCalls(2*time.Minute), expectedCount*95/100, name)
+				assert.Equal(t, "backend", rejected.GetBottleneck(service.now).String(), name)
+
+				service.respond = respondInASecond
+				service.serveCalls(30 * time.Second)
+				savedCount := rejected.savedStepCount
+				service.serveCalls(10 * time.Second)
+				if retryAfter < time.Hour { // Otherwise the rejected steps still wait.
+					assert.Greater(t, rejected.savedStepCount-savedCount, int64(10*20*90/100), name)
+				}
+			}
+		}
+	}
+}
+
+func TestARunThatJoinsARejectedOneReachesItsRate(t *testing.T) {
+	service := newServiceWithoutRuns(t, 20, 2)
+	service.addColdRun(100, 1000, buildModelAt("a"))
+	service.injectFault(buildRejection(20*time.Second), func(start Start) bool { return start.Run == 1 })
+	service.serveCalls(2 * time.Minute)
+	service.addColdRun(100, 1000, buildModelAt("a"))
+	service.serveCalls(30 * time.Second)
+	require.Greater(t, service.serveCalls(time.Minute), 60*40*95/100)
+}
+
+func TestRetryAfterIsHonoredWhileAllRunsAreRejected(t *testing.T) {
+	const retryAfter = 20 * time.Second
+	for _, runCount := range []int{2, 8} {
+		service := newServiceWithoutRuns(t, 20, 2)
+		for range runCount {
+			service.addColdRun(100, 1000, buildModelAt("a"))
+		}
+		service.serveCalls(20 * time.Second)
+		service.respond = buildRejection(retryAfter)
+		service.serveCalls(retryAfter)
+		service.serveCalls(10 * retryAfter)
+		assert.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_REJECTED], 10, "%d runs", runCount)
+		service.respond = respondInASecond
+		service.serveCalls(retryAfter + 10*time.Second)
+		assert.Greater(t, service.serveCalls(time.Minute), 60*40*95/100, "%d runs", runCount)
+	}
+}
+
+func TestTheBackendIsTheBottleneckWhileARunWaitsForOneRetryAfter(t *testing.T) {
+	for _, spacing := range []int32{1, 1000} {
+		service := newServiceWithoutRuns(t, 4, 8)
+		run := service.addColdRun(20, spacing, buildModelAt("a"))
+		service.injectFault(buildRejection(time.Hour),
+			func(start Start) bool { return start.Agent == 7 && start.Step == 5 })
+		service.serveCalls(5 * time.Minute)
+		assert.Equal(t, "backend", run.GetBottleneck(service.now).String(), "spacing %d", spacing)
+		service.respond = respondInASecond
+		service.serveCalls(58 * time.Minute)
+		assert.Equal(t, "dependencies", run.GetBottleneck(service.now).String(), "spacing %d", spacing)
+	}
+}
+
+func TestARunKeepsItsRateAtALimitBesideOneThatIsAlwaysRejected(t *testing.T) {
+	for _, latency := range []time.Duration{100 * time.Millisecond, time.Second, 10 * time.Second} {
+		service, freeTime := newServiceWithoutRuns(t, 20, 4), time.Duration(0)
+		interval := latency / 20
+		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+			if start.Run == 2 || freeTime > service.now+10*interval {
+				return rejectCall(time.Second)
+			}
+			freeTime = max(freeTime, service.now) + interval
+			seconds, report := respondInASecond(start)
+			return time.Duration(seconds.Seconds() * float64(latency)), report
+		}
+		service.addColdRun(200, 1000, buildModelAt("a"))
+		service.serveCalls(100 * latency)
+		expectedCount := service.serveCalls(300 * latency)
+		service.addColdRun(200, 1000, buildModelAt("a"))
+		assert.Greater(t, service.serveCalls(300*latency), expectedCount*95/100, latency)
+	}
+}
+
+func TestAnExhaustedQuotaPausesOnlyItsRun(t *testing.T) {
+	service := newServiceWithoutRuns(t, 20, 2)
+	service.addColdRun(100, 1000, buildModelAt("a"))
+	service.addColdRun(100, 1000, buildModelAt("a"))
+	service.injectFault(func(Start) (time.Duration, *pb.CallReport) {
+		return time.Millisecond, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_REJECTED, MayBeQuotaExhausted: true}
+	}, func(start Start) bool { return start.Run == 2 })
+	service.serveCalls(80 * time.Second)
+	require.Len(t, service.Pauses, 1)
+	assert.EqualValues(t, 2, service.Pauses[0].Run)
 }

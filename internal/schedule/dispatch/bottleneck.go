@@ -73,8 +73,9 @@ func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 		run.ready.Len()+counts.running+len(run.retries.delayedAgents) == 0 &&
 			run.reuse.covers(run.board.GetLowestClock()+1):
 		return BottleneckOutstep
-	case run.ready.Len() == 0 && len(run.retries.delayedAgents) > counts.running &&
-		!slices.ContainsFunc(run.routes.List(), servesNewSteps):
+	case run.rejections.isCausedByRun,
+		run.ready.Len() == 0 && len(run.retries.delayedAgents) > counts.running &&
+			(run.retries.retryAfterTimers.Len() > 0 || !slices.ContainsFunc(run.routes.List(), servesNewSteps)):
 		return BottleneckBackend
 	case run.ready.Len() == 0:
 		return BottleneckDependencies

@@ -229,10 +229,10 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		dispatcher.endWait(now, call)
 		call.startTime, call.isStartTimeKnown = startTime, false
 	}
-	isCausedByStep := false
+	var cause failureCause
 	if call.endpoint != nil && !call.isWaiting {
-		isCausedByStep = call.run.attributeOutcome(now, call, report)
-		call.run.updateEndpoint(now, call, report, isCausedByStep)
+		cause = call.run.attributeOutcome(now, call, report)
+		call.run.updateEndpoint(now, call, report, cause)
 	}
 	if report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
 		call.worker.ResponseGap = routing.ResponseGap{StartTime: now}
@@ -255,7 +255,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.speculation.resolveCall(call)
 	case isAttached && !call.kind.isSpeculative():
 		dispatcher.setCallState(call, callEnded)
-		run.retryStep(now, call, report, isCausedByStep)
+		run.retryStep(now, call, report, cause.isStep)
 	default:
 		dispatcher.setCallState(call, callEnded)
 	}

@@ -164,7 +164,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 		run.enforceBudgets()
 	}
 	dispatcher.checkEndpoints(now)
-	dispatcher.limitSlots()
+	dispatcher.limitSlots(now)
 	dispatcher.startCalls(now)
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)

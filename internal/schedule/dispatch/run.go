@@ -54,6 +54,7 @@ type Run struct {
 
 	bypass      windowBypass
 	retries     retryTable
+	rejections  runRejections
 	stallTrial  stallTrial
 	speculation speculation
 	reuse       reuseQueue
@@ -153,7 +154,11 @@ func (run *Run) getRemainingStepCount() int64 {
 func (run *Run) SetModel(model *pb.Model) {
 	run.model = model
 	run.timeout = cmp.Or(model.GetTimeout().AsDuration(), defaultTimeout)
+	routeVersion := run.routes.GetVersion()
 	run.routes.SetModel(model)
+	if run.routes.GetVersion() != routeVersion {
+		run.rejections = runRejections{}
+	}
 	run.ready.SetDispatchOrder(model.GetDispatchOrder())
 	run.limiter.SetModel(model)
 	run.ledger.SetModel(model)

@@ -53,7 +53,7 @@ func (endpoint *Endpoint) ObserveEnd(
 	now time.Duration, end *admission.End, callID uint64, modelLatency time.Duration,
 ) (needsHealthCheck bool) {
 	needsHealthCheck = endpoint.observeOutcome(now, end, callID, modelLatency)
-	end.RetryAfter = endpoint.getSharedRetryAfter(end.StepRetryAfter)
+	end.RetryAfter = GetSharedRetryAfter(end.StepRetryAfter, endpoint.rejectionCount)
 	endpoint.controller.ObserveEnd(now, *end)
 	endpoint.limits = endpoint.controller.GetLimits()
 	return needsHealthCheck

@@ -69,13 +69,17 @@ func (health *health) IsFailing() bool {
 	return health.consecutiveFailureCount >= FailureThreshold
 }
 
-// getSharedRetryAfter returns the part of the latest rejection's Retry-After that applies to all steps.
-func (health *health) getSharedRetryAfter(retryAfter time.Duration) time.Duration {
-	if health.rejectionCount < FailureThreshold {
+// IsRejecting reports whether the latest responses were all rejections.
+func (health *health) IsRejecting() bool { return health.rejectionCount >= FailureThreshold }
+
+// GetSharedRetryAfter returns the part of retryAfter that applies to other steps
+// after rejectionCount consecutive rejections.
+func GetSharedRetryAfter(retryAfter time.Duration, rejectionCount int) time.Duration {
+	if rejectionCount < FailureThreshold {
 		return 0
 	}
 	if retryAfter > maxSharedRetryAfter {
-		return min(time.Duration(health.rejectionCount)*time.Second, maxSharedRetryAfter)
+		return min(time.Duration(rejectionCount)*time.Second, maxSharedRetryAfter)
 	}
 	return retryAfter
 }
@@ -84,7 +88,7 @@ func (health *health) getSharedRetryAfter(retryAfter time.Duration) time.Duratio
 // answered one. With includesUntested, an endpoint that has yet to answer counts too.
 func (table *Table) HasWorkingRoute(includesUntested bool) bool {
 	return slices.ContainsFunc(table.routes, func(route Route) bool {
-		return (route.hasSucceeded || includesUntested) && !route.IsFailing() && route.rejectionCount < FailureThreshold
+		return (route.hasSucceeded || includesUntested) && !route.IsFailing() && !route.IsRejecting()
 	})
 }
 
