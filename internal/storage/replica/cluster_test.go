@@ -434,19 +434,32 @@ func (c *testCluster) requireConverged() {
 			continue
 		}
 		c.waitUntil(fmt.Sprintf("node %d has joined", id), node.host.IsReady)
-		for _, group := range node.host.groups.getCurrent() {
-			var machine *digestMachine
-			c.waitUntil(fmt.Sprintf("node %d is ready", id), func() (ok bool) {
-				if node.host.IsReady() && group.WaitReadBarrier(context.Background()) == nil {
-					machine, ok = group.GetStateMachine()
-				}
-				return ok
-			})
-			state := machine.getState()
+		var states map[int]digestState
+		c.waitUntil(fmt.Sprintf("node %d is ready", id), func() (ok bool) {
+			states, ok = readStates(node.host)
+			return ok
+		})
+		for shard, state := range states {
 			state.Index = 0
-			require.Equal(c.t, c.expected[group.shard], state, "node %d, shard %d", id, group.shard)
+			require.Equal(c.t, c.expected[shard], state, "node %d, shard %d", id, shard)
 		}
 	}
+}
+
+// readStates reads each replica that host has now, by shard. A canceled move may have removed an earlier one.
+func readStates(host *Host[*digestMachine]) (states map[int]digestState, ok bool) {
+	states = map[int]digestState{}
+	for shard, group := range host.groups.getCurrent() {
+		if group.WaitReadBarrier(context.Background()) != nil {
+			return nil, false
+		}
+		machine, ok := group.GetStateMachine()
+		if !ok {
+			return nil, false
+		}
+		states[shard] = machine.getState()
+	}
+	return states, host.IsReady()
 }
 
 // requireNoLeader outlasts every election timeout.
