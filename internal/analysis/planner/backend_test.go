@@ -71,14 +71,38 @@ func TestSearchSlotCount_FindsTheThresholdInFewSimulations(t *testing.T) {
 			return 100 * max(1, math.Pow(float64(test.fullSpeedCount)/float64(slotCount), 0.4))
 		}
 		probeCount := 0
-		slotCount, seconds, err := searchSlotCount(1000, 80_000, 100, func(slotCount int) (float64, error) {
+		slotCount, err := searchSlotCount(1000, []slotProbe{{80_000, 100}}, func(slotCount int) (float64, error) {
 			probeCount++
 			return computeSeconds(slotCount), nil
 		})
 		require.NoError(t, err)
 		require.LessOrEqual(t, computeSeconds(slotCount), sufficientSlowdown*100, test)
-		require.InDelta(t, computeSeconds(slotCount), seconds, 1e-9, test)
 		require.Greater(t, computeSeconds(slotCount*4/5), sufficientSlowdown*100, test)
 		require.LessOrEqual(t, probeCount, test.maxProbeCount, test)
+	}
+}
+
+func TestSearchSlotCount_StaysBetweenTheKnownCounts(t *testing.T) {
+	for name, test := range map[string]struct {
+		known          []slotProbe
+		expectedProbes []int
+		expectedCount  int
+	}{
+		"starts above the highest insufficient count": {
+			[]slotProbe{{80_000, 100}, {500, 400}, {4000, 108}, {20_000, 100}}, []int{4801}, 4801,
+		},
+		"needs no probe between close counts": {[]slotProbe{{80_000, 100}, {4000, 108}, {4500, 101}}, nil, 4500},
+		"ignores the counts that overload the backend": {
+			[]slotProbe{{80_000, 300}, {4000, 108}, {6000, 100}, {20_000, 200}}, []int{4801}, 4801,
+		},
+	} {
+		var probes []int
+		slotCount, err := searchSlotCount(1000, test.known, func(slotCount int) (float64, error) {
+			probes = append(probes, slotCount)
+			return 101, nil
+		})
+		require.NoError(t, err, name)
+		require.Equal(t, test.expectedProbes, probes, name)
+		require.Equal(t, test.expectedCount, slotCount, name)
 	}
 }

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +15,6 @@ import (
 	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/baseline"
 	"outstep/internal/analysis/workload"
-	"outstep/internal/world"
 )
 
 const (
@@ -24,8 +23,6 @@ const (
 	// MaxSlotCount is the largest cluster that a plan simulates.
 	MaxSlotCount = 10_000_000
 
-	// sufficientSlowdown is how much slower than with unlimited slots a run may be for its slots to count as enough.
-	sufficientSlowdown = 1.05
 	// assumedRedrawShare replaces a redraw share of 0 in the trial of hedging, which cannot help at 0.
 	assumedRedrawShare = 0.5
 	// trialBudget is the budget with which each speculation technique is tried.
@@ -68,15 +65,13 @@ type Plan struct {
 	// MeanParallelism the mean number of concurrent calls in that case.
 	UnlimitedSeconds float64 `json:"unlimited_slots_seconds"`
 	MeanParallelism  int     `json:"mean_parallelism"`
-	// SufficientSlotCount is the lowest count tried whose wall time, sufficientSeconds, is within 5% of the shortest,
-	// which is UnlimitedSeconds unless too many calls slow the backend.
+	// SufficientSlotCount is the lowest count tried whose wall time is within 5% of the shortest of
+	// UnlimitedSeconds and Forecasts. It is at most 20% above a count that is not sufficient.
 	SufficientSlotCount int                 `json:"sufficient_slots"`
 	Trials              []Trial             `json:"trials"`
 	Lookaheads          []LookaheadForecast `json:"lookaheads,omitempty"`
 	// Usage begins with the calls.
 	Usage []Usage `json:"usage"`
-
-	sufficientSeconds float64
 }
 
 // Forecast holds the simulated run and the computed baselines at one slot count.
@@ -128,21 +123,14 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	startSimulation := func(config Config, slotCount int, outcome *Outcome) {
-		config.SlotCount = slotCount
+	plan.startForecasts(groupCtx, group, trace, options)
+	for index, trial := range plan.Trials {
+		config := trial.applyTo(options.Config)
+		config.SlotCount = slices.Max(options.SlotCounts)
 		group.Go(func() (err error) {
-			*outcome, err = Simulate(groupCtx, trace, config)
+			plan.Trials[index].Outcome, err = Simulate(groupCtx, trace, config)
 			return err
 		})
-	}
-
-	group.Go(func() error { return plan.findSufficientSlotCount(groupCtx, trace, options.Config) })
-	for index, trial := range plan.Trials {
-		startSimulation(trial.applyTo(options.Config), slices.Max(options.SlotCounts), &plan.Trials[index].Outcome)
-	}
-	for index, slotCount := range options.SlotCounts {
-		plan.Forecasts[index].SlotCount = slotCount
-		startSimulation(options.Config, slotCount, &plan.Forecasts[index].Outcome)
 	}
 	addBaselines := plan.startBaselines(group, trace, options)
 	if err := group.Wait(); err != nil {
@@ -150,12 +138,6 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	}
 
 	addBaselines()
-	for _, forecast := range plan.Forecasts {
-		err := plan.raiseSufficientSlotCount(ctx, trace, options.Config, forecast.SlotCount, forecast.WallSeconds)
-		if err != nil {
-			return nil, err
-		}
-	}
 	largest := plan.Forecasts[len(plan.Forecasts)-1]
 	for index, trial := range plan.Trials {
 		plan.Trials[index].IsRecommended = trial.WallSeconds < (1-minRecommendedGain)*largest.WallSeconds
@@ -165,6 +147,30 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	lookaheads, err := compareLookaheads(ctx, trace, options)
 	plan.Lookaheads = lookaheads
 	return plan, err
+}
+
+// startForecasts simulates unlimited slots and each of options.SlotCounts. The simulation that ends last
+// continues with the search for the sufficient slot count, which uses all their results.
+func (plan *Plan) startForecasts(ctx context.Context, group *errgroup.Group, trace *workload.Trace, options Options) {
+	// An agent has one ordinary call at a time; the other slots are for hedges and predictions.
+	unlimited := &Forecast{SlotCount: 4 * trace.AgentCount}
+	forecasts := []*Forecast{unlimited}
+	for index, slotCount := range options.SlotCounts {
+		plan.Forecasts[index].SlotCount = slotCount
+		forecasts = append(forecasts, &plan.Forecasts[index])
+	}
+	var finishedCount atomic.Int64
+	for _, forecast := range forecasts {
+		group.Go(func() (err error) {
+			config := options.Config
+			config.SlotCount = forecast.SlotCount
+			forecast.Outcome, err = Simulate(ctx, trace, config)
+			if err != nil || finishedCount.Add(1) < int64(len(forecasts)) {
+				return err
+			}
+			return plan.findSufficientSlotCount(ctx, trace, config, unlimited)
+		})
+	}
 }
 
 func (plan *Plan) extrapolateTotals(stepCount int) {
@@ -193,83 +199,6 @@ func scaleValues[Number int64 | float64](factor float64, values ...*Number) {
 	for _, value := range values {
 		*value = Number(float64(*value) * factor)
 	}
-}
-
-// findSufficientSlotCount searches upward from the mean parallelism, below which the total latency takes too long.
-func (plan *Plan) findSufficientSlotCount(ctx context.Context, trace *workload.Trace, config Config) error {
-	// An agent has one ordinary call at a time; the other slots are for hedges and predictions.
-	unlimitedSlotCount := 4 * trace.AgentCount
-	config.SlotCount = unlimitedSlotCount
-	unlimited, err := Simulate(ctx, trace, config)
-	if err != nil {
-		return err
-	}
-	plan.UnlimitedSeconds = unlimited.WallSeconds
-	plan.MeanParallelism = int(unlimited.SlotUse*float64(unlimitedSlotCount) + 0.5)
-	plan.SufficientSlotCount, plan.sufficientSeconds = plan.MeanParallelism, math.Inf(1)
-	if !config.Backend.IsZero() {
-		// MeanParallelism includes the calls that wait in the backend, which need no slot.
-		plan.SufficientSlotCount = int(sumMinLatencySeconds(trace, config) / max(unlimited.WallSeconds, 1e-9))
-	}
-	return plan.raiseSufficientSlotCount(ctx, trace, config, unlimitedSlotCount, unlimited.WallSeconds)
-}
-
-// raiseSufficientSlotCount adds slots until the wall time is near targetSeconds, which targetSlotCount attains.
-func (plan *Plan) raiseSufficientSlotCount(
-	ctx context.Context, trace *workload.Trace, config Config, targetSlotCount int, targetSeconds float64,
-) (err error) {
-	if plan.sufficientSeconds <= sufficientSlowdown*targetSeconds {
-		return nil
-	}
-	plan.SufficientSlotCount, plan.sufficientSeconds, err = searchSlotCount(
-		plan.SufficientSlotCount, targetSlotCount, targetSeconds, func(slotCount int) (float64, error) {
-			config.SlotCount = slotCount
-			outcome, err := Simulate(ctx, trace, config)
-			return outcome.WallSeconds, err
-		})
-	return err
-}
-
-// searchSlotCount returns a count that is sufficient for targetSeconds and at most 20% above an insufficient one,
-// and its wall time. lowCount is insufficient, and highCount attains targetSeconds.
-//
-// Each probe simulates the whole run, and the answer is usually the first. With a cache it can be five times
-// lowCount, because more slots also cause more misses. So the increment grows with the last probe's slowdown.
-func searchSlotCount(
-	lowCount, highCount int, targetSeconds float64, simulateSlots func(slotCount int) (seconds float64, err error),
-) (slotCount int, seconds float64, err error) {
-	highSeconds, slowdown := targetSeconds, 1.0
-	for {
-		minCount := lowCount + lowCount/5 + 1
-		if minCount >= highCount {
-			return highCount, highSeconds, nil
-		}
-		factor := min(slowdown*slowdown, math.Sqrt(float64(highCount)/float64(max(lowCount, 1))))
-		slotCount = max(minCount, int(factor*float64(lowCount)))
-		if seconds, err = simulateSlots(slotCount); err != nil {
-			return 0, 0, err
-		}
-		if seconds <= sufficientSlowdown*targetSeconds {
-			highCount, highSeconds = slotCount, seconds
-		} else {
-			lowCount, slowdown = slotCount, seconds/targetSeconds
-		}
-	}
-}
-
-// sumMinLatencySeconds returns the total latency if every call hits the cache of an idle endpoint.
-func sumMinLatencySeconds(trace *workload.Trace, config Config) (seconds float64) {
-	for _, frame := range trace.Frames[1:] {
-		for agent := range world.AgentIndex(trace.AgentCount) {
-			latency := frame.GetLatency(agent)
-			if config.Backend.HasGPU() && !frame.Kinds[agent].IsIdle() {
-				call := trace.BuildGPUCall(world.AgentStep{Agent: agent, Step: frame.Step}, 0, 0)
-				latency, _ = config.Backend.GPU.ComputeMinTimes(&call, true)
-			}
-			seconds += latency.Seconds()
-		}
-	}
-	return seconds * config.TimeScale * cmp.Or(config.Backend.Cache.HitLatencyRatio, 1)
 }
 
 func (config Config) getService() baseline.Service {
