@@ -1,10 +1,14 @@
 package planner
 
 import (
+	"context"
+	"errors"
 	"math"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"outstep/internal/cli/scenario"
 )
@@ -70,8 +74,8 @@ func TestSearchSlotCount_FindsTheThresholdInFewSimulations(t *testing.T) {
 		computeSeconds := func(slotCount int) float64 {
 			return 100 * max(1, math.Pow(float64(test.fullSpeedCount)/float64(slotCount), 0.4))
 		}
-		probeCount := 0
-		slotCount, err := searchSlotCount(1000, []slotProbe{{80_000, 100}}, func(slotCount int) (float64, error) {
+		probeCount, known := 0, []slotProbe{{80_000, 100}}
+		slotCount, err := searchSlotCount(1000, known, func(slotCount int, _ []int) (float64, error) {
 			probeCount++
 			return computeSeconds(slotCount), nil
 		})
@@ -97,7 +101,7 @@ func TestSearchSlotCount_StaysBetweenTheKnownCounts(t *testing.T) {
 		},
 	} {
 		var probes []int
-		slotCount, err := searchSlotCount(1000, test.known, func(slotCount int) (float64, error) {
+		slotCount, err := searchSlotCount(1000, test.known, func(slotCount int, _ []int) (float64, error) {
 			probes = append(probes, slotCount)
 			return 101, nil
 		})
@@ -105,4 +109,44 @@ func TestSearchSlotCount_StaysBetweenTheKnownCounts(t *testing.T) {
 		require.Equal(t, test.expectedProbes, probes, name)
 		require.Equal(t, test.expectedCount, slotCount, name)
 	}
+}
+
+func TestSufficientSlotCountDoesNotDependOnTheCoreCount(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const cache = "model.stub.backend.cache={agents: 50, hit_latency_ratio: 0.2}"
+	expected := planTown(t, []int{5}, cache).SufficientSlotCount
+	runtime.GOMAXPROCS(8)
+	require.Equal(t, expected, planTown(t, []int{5}, cache).SufficientSlotCount)
+}
+
+func TestSlotProber_ReusesRequestedProbesAndCancelsExcludedOnes(t *testing.T) {
+	errPaused, started := errors.New("the run pauses"), make(chan int, 10)
+	prober := slotProber{group: &errgroup.Group{}, prefetched: map[int]*prefetchedProbe{}}
+	prober.group.SetLimit(3)
+	release := make(chan struct{})
+	prober.simulateSlots = func(ctx context.Context, slotCount int) (float64, error) {
+		started <- slotCount
+		<-release
+		switch slotCount {
+		case 30:
+			<-ctx.Done()
+			return 0, ctx.Err()
+		case 40:
+			return 0, errPaused
+		default:
+			return float64(slotCount), nil
+		}
+	}
+	prober.prefetchProbes(t.Context(), 10, []int{20, 30, 40, 50})
+	require.ElementsMatch(t, []int{20, 30, 40}, []int{<-started, <-started, <-started})
+	close(release)
+	prober.prefetchProbes(t.Context(), 20, []int{40})
+	require.NoError(t, prober.group.Wait())
+
+	seconds, err := prober.getSeconds(t.Context(), 20)
+	require.NoError(t, err)
+	require.InDelta(t, 20, seconds, 0)
+	_, err = prober.getSeconds(t.Context(), 40)
+	require.ErrorIs(t, err, errPaused)
+	require.Empty(t, started)
 }

@@ -168,7 +168,7 @@ func (plan *Plan) startForecasts(ctx context.Context, group *errgroup.Group, tra
 			if err != nil || finishedCount.Add(1) < int64(len(forecasts)) {
 				return err
 			}
-			return plan.findSufficientSlotCount(ctx, trace, config, unlimited)
+			return plan.findSufficientSlotCount(ctx, group, trace, config, unlimited)
 		})
 	}
 }

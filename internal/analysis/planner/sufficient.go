@@ -4,13 +4,20 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"outstep/internal/analysis/workload"
 	"outstep/internal/world"
 )
 
-// sufficientSlowdown is how much slower than the fastest forecast a run may be for its slots to count as enough.
-const sufficientSlowdown = 1.05
+const (
+	// sufficientSlowdown is how much slower than the fastest forecast a run may be for its slots to count as enough.
+	sufficientSlowdown = 1.05
+	// maxPrefetchedProbeCount bounds the memory of the simulations that the search may not need.
+	maxPrefetchedProbeCount = 7
+)
 
 // slotProbe is the wall time of the run at one slot count.
 type slotProbe struct {
@@ -20,7 +27,7 @@ type slotProbe struct {
 
 // findSufficientSlotCount requires the outcomes of unlimited and of plan.Forecasts.
 func (plan *Plan) findSufficientSlotCount(
-	ctx context.Context, trace *workload.Trace, config Config, unlimited *Forecast,
+	ctx context.Context, group *errgroup.Group, trace *workload.Trace, config Config, unlimited *Forecast,
 ) (err error) {
 	plan.UnlimitedSeconds = unlimited.WallSeconds
 	plan.MeanParallelism = int(unlimited.SlotUse*float64(unlimited.SlotCount) + 0.5)
@@ -34,12 +41,75 @@ func (plan *Plan) findSufficientSlotCount(
 	for _, forecast := range plan.Forecasts {
 		known = append(known, slotProbe{forecast.SlotCount, forecast.WallSeconds})
 	}
-	plan.SufficientSlotCount, err = searchSlotCount(lowCount, known, func(slotCount int) (float64, error) {
+	prober := slotProber{group: group, prefetched: map[int]*prefetchedProbe{}}
+	prober.simulateSlots = func(ctx context.Context, slotCount int) (float64, error) {
+		config := config
 		config.SlotCount = slotCount
 		outcome, err := Simulate(ctx, trace, config)
 		return outcome.WallSeconds, err
-	})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	simulateSlots := func(slotCount int, others []int) (float64, error) {
+		// Without a cache, the first probe is usually the answer.
+		if config.Backend.Cache.AgentCount > 0 {
+			prober.prefetchProbes(ctx, slotCount, others)
+		}
+		return prober.getSeconds(ctx, slotCount)
+	}
+	plan.SufficientSlotCount, err = searchSlotCount(lowCount, known, simulateSlots)
 	return err
+}
+
+// slotProber simulates on idle cores the slot counts that the search may request later.
+// That affects only the duration of the search, so the answer does not depend on the number of cores.
+type slotProber struct {
+	group         *errgroup.Group
+	simulateSlots func(ctx context.Context, slotCount int) (seconds float64, err error)
+	prefetched    map[int]*prefetchedProbe // by slot count
+}
+
+type prefetchedProbe struct {
+	cancel context.CancelFunc
+	// seconds and err are valid once done is closed.
+	done    chan struct{}
+	seconds float64
+	err     error
+}
+
+// prefetchProbes cancels the probes of all counts but slotCount and others, and starts others up to group's limit.
+func (prober *slotProber) prefetchProbes(ctx context.Context, slotCount int, others []int) {
+	for count, probe := range prober.prefetched {
+		if count != slotCount && !slices.Contains(others, count) {
+			probe.cancel()
+			delete(prober.prefetched, count)
+		}
+	}
+	for _, count := range others {
+		if prober.prefetched[count] != nil || len(prober.prefetched) >= maxPrefetchedProbeCount {
+			continue
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		probe := &prefetchedProbe{cancel: cancel, done: make(chan struct{})}
+		if !prober.group.TryGo(func() error {
+			defer close(probe.done)
+			probe.seconds, probe.err = prober.simulateSlots(ctx, count)
+			return nil // probe.err counts only if the search requests this count
+		}) {
+			cancel()
+			return
+		}
+		prober.prefetched[count] = probe
+	}
+}
+
+func (prober *slotProber) getSeconds(ctx context.Context, slotCount int) (float64, error) {
+	probe := prober.prefetched[slotCount]
+	if probe == nil {
+		return prober.simulateSlots(ctx, slotCount)
+	}
+	<-probe.done
+	return probe.seconds, probe.err
 }
 
 // searchSlotCount returns a count whose wall time is within sufficientSlowdown of the shortest in known, and that is
@@ -47,9 +117,10 @@ func (plan *Plan) findSufficientSlotCount(
 //
 // Each probe simulates the whole run, so the search stays between the known counts, and the answer is usually the first
 // probe. With a cache it can be five times lowCount, because more slots also cause more misses. So the increment
-// grows with the slowdown at the highest insufficient count.
+// grows with the slowdown at the highest insufficient count. simulateSlots also receives all the other counts that
+// may still be probed, in ascending order.
 func searchSlotCount(
-	lowCount int, known []slotProbe, simulateSlots func(slotCount int) (seconds float64, err error),
+	lowCount int, known []slotProbe, simulateSlots func(slotCount int, others []int) (seconds float64, err error),
 ) (int, error) {
 	targetSeconds, highCount, slowdown := math.Inf(1), math.MaxInt, 1.0
 	for _, probe := range known {
@@ -66,23 +137,25 @@ func searchSlotCount(
 			lowCount, slowdown = probe.slotCount, probe.seconds/targetSeconds
 		}
 	}
-	for {
-		minCount := lowCount + lowCount/5 + 1
-		if minCount >= highCount {
-			return highCount, nil
-		}
-		factor := min(slowdown*slowdown, math.Sqrt(float64(highCount)/float64(max(lowCount, 1))))
-		slotCount := max(minCount, int(factor*float64(lowCount)))
-		seconds, err := simulateSlots(slotCount)
+	var candidates []int
+	for count := lowCount + lowCount/5 + 1; count < highCount; count += count/5 + 1 {
+		candidates = append(candidates, count)
+	}
+	for len(candidates) > 0 {
+		incrementCount := int(math.Round(math.Log(slowdown*slowdown) / math.Log(1.2)))
+		index := max(0, min(incrementCount-1, (len(candidates)-1)/2))
+		lower, higher := candidates[:index], candidates[index+1:]
+		seconds, err := simulateSlots(candidates[index], slices.Concat(lower, higher))
 		if err != nil {
 			return 0, err
 		}
 		if seconds <= sufficientSlowdown*targetSeconds {
-			highCount = slotCount
+			highCount, candidates = candidates[index], lower
 		} else {
-			lowCount, slowdown = slotCount, seconds/targetSeconds
+			slowdown, candidates = seconds/targetSeconds, higher
 		}
 	}
+	return highCount, nil
 }
 
 // sumMinLatencySeconds returns the total latency if every call hits the cache of an idle endpoint.
