@@ -12,9 +12,11 @@ import (
 
 const loadFaultDuration = 10 * time.Second
 
+var arrivalRollback = fault{"rollback of an arrival", (*Simulation).rollBackArrival}
+
 var loadFaults = []fault{
 	{"short rollback of one shard", (*Simulation).rollBackFewSteps},
-	{"rollback of an arrival", (*Simulation).rollBackArrival},
+	arrivalRollback,
 	{"failover", (*Simulation).crashCoordinator},
 	{"change of params after a failover", (*Simulation).changeParamsAfterFailover},
 }
@@ -27,7 +29,13 @@ func (s *Simulation) injectRemoteFaults() {
 	if !s.hasRegions && s.drawBool(0.15) {
 		s.repeatLastStepChanges()
 	}
-	if !s.hasMembershipChanges && s.drawBool(0.5) {
+	if s.hasMembershipChanges {
+		return
+	}
+	if s.hasArrivalsOnSeveralShards() && s.lookahead > 2 { // Few seeds allow this fault, so all of them try it.
+		s.injectLoadFaults([]fault{arrivalRollback})
+	}
+	if s.drawBool(0.5) {
 		s.injectLoadFaults(s.drawSubset(loadFaults))
 	}
 }
@@ -57,9 +65,13 @@ func (s *Simulation) rollBackFewSteps(*server) bool {
 	return true
 }
 
+func (s *Simulation) hasArrivalsOnSeveralShards() bool {
+	return s.shardCount > 1 && s.travelRate > 0 && s.idleRate > 0
+}
+
 // rollBackArrival loses a fast move and the traveler's next call. Only its path then shows who may have read that call.
 func (s *Simulation) rollBackArrival(*server) bool {
-	if s.shardCount == 1 || s.travelRate == 0 || s.idleRate == 0 || len(s.towns) == 0 {
+	if !s.hasArrivalsOnSeveralShards() || len(s.towns) == 0 {
 		return false
 	}
 	t := s.towns[len(s.towns)-1]
