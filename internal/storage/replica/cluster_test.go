@@ -434,30 +434,37 @@ func (c *testCluster) requireConverged() {
 			continue
 		}
 		c.waitUntil(fmt.Sprintf("node %d has joined", id), node.host.IsReady)
-		var states map[int]digestState
+		var states []replicaState // Those of incomplete polls count too, since each has passed a read barrier.
 		c.waitUntil(fmt.Sprintf("node %d is ready", id), func() (ok bool) {
-			states, ok = readStates(node.host)
+			states, ok = appendStates(states, node.host)
 			return ok
 		})
-		for shard, state := range states {
-			state.Index = 0
-			require.Equal(c.t, c.expected[shard], state, "node %d, shard %d", id, shard)
+		for _, replica := range states {
+			replica.state.Index = 0
+			require.Equal(c.t, c.expected[replica.shard], replica.state, "node %d, shard %d", id, replica.shard)
 		}
 	}
 }
 
-// readStates reads each replica that host has now, by shard. A canceled move may have removed an earlier one.
-func readStates(host *Host[*digestMachine]) (states map[int]digestState, ok bool) {
-	states = map[int]digestState{}
+type replicaState struct {
+	shard int
+	state digestState
+}
+
+// appendStates reads each replica that host has now. A canceled move may have removed an earlier one.
+func appendStates(states []replicaState, host *Host[*digestMachine]) (_ []replicaState, isComplete bool) {
+	if !host.IsReady() {
+		return states, false
+	}
 	for shard, group := range host.groups.getCurrent() {
 		if group.WaitReadBarrier(context.Background()) != nil {
-			return nil, false
+			return states, false
 		}
 		machine, ok := group.GetStateMachine()
 		if !ok {
-			return nil, false
+			return states, false
 		}
-		states[shard] = machine.getState()
+		states = append(states, replicaState{shard, machine.getState()})
 	}
 	return states, host.IsReady()
 }
