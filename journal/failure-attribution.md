@@ -72,6 +72,12 @@ Wrong guess: that such a rejection can always be hidden. During a real outage, o
 The controller took that poll for accepted and admitted 40 calls, so the last row was 50 and 54. It now sees every rejection while the
 endpoint itself is rejecting.
 
+Wrong guess: that counts for the whole run suffice with several URLs. A run that only one of two endpoints rejected was stopped at both, and
+five neighbors saved 592 steps in 200 s instead of 732. A run that another endpoint served also counted as evidence that this one works.
+Rejections are now also counted by endpoint. Each endpoint of the run must have rejected it or be failing, which restores 732. One loss
+remains. If an endpoint is down with `Retry-After: 20`, and a run that has only this URL backs off, the polls go to a run that has a second
+URL and delay its steps. That run made 79 to 92% of its earlier calls in three cases. The sweep below predates this change.
+
 Three options were rejected without being built:
 
 - Requiring proof, as for a step: a later call of another run has succeeded. That takes one latency, in which the controller has already cut and paused.

@@ -70,18 +70,29 @@ type runRejections struct {
 	// isCausedByRun applies to the latest one. The run then starts no call before retryTime.
 	isCausedByRun bool
 	retryTime     time.Duration
+	// countsByEndpoint, which may be nil, has those since the run's latest success at each endpoint.
+	countsByEndpoint map[*routing.Endpoint]int
 }
 
 // countRejection presumes that the run is the cause, as with a key that is over its quota, while another run has
 // calls for the endpoint that are not rejected. If the endpoint is the cause, that run is soon rejected too.
+// The action stops all of the run's calls, so none of its other endpoints may still be serving it.
 func (run *Run) countRejection(now time.Duration, call *call, report *pb.CallReport, isCausedByStep bool) {
 	rejections := &run.rejections
 	if !isCausedByStep {
+		if rejections.countsByEndpoint == nil {
+			rejections.countsByEndpoint = map[*routing.Endpoint]int{}
+		}
 		rejections.count++
+		rejections.countsByEndpoint[call.endpoint]++
+	}
+	mayServeRun := func(route routing.Route) bool {
+		return rejections.countsByEndpoint[route.Endpoint] == 0 && !route.IsFailing()
 	}
 	rejections.isCausedByRun = rejections.count >= routing.FailureThreshold &&
+		!slices.ContainsFunc(run.routes.List(), mayServeRun) &&
 		slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool {
-			return other.rejections.count < routing.FailureThreshold && other.isRunning() &&
+			return other.rejections.countsByEndpoint[call.endpoint] < routing.FailureThreshold && other.isRunning() &&
 				(other.countCallsInFlight() > 0 || other.ready.Len() > 0) && other.routes.Contains(call.endpoint)
 		})
 	if rejections.isCausedByRun {
@@ -105,7 +116,8 @@ func (run *Run) observeSuccess(now time.Duration, call *call) {
 	call.endpoint.ResetPath(&call.worker.Worker)
 	call.worker.lastSuccess = pathOutcome{call.endpoint, now}
 	run.retries.lastSuccessTime, run.retries.quotaErrors = now, failureSeries{}
-	run.rejections = runRejections{}
+	delete(run.rejections.countsByEndpoint, call.endpoint)
+	run.rejections = runRejections{countsByEndpoint: run.rejections.countsByEndpoint}
 	run.agents[call.Agent].HasSucceeded = true
 }
 

@@ -371,3 +371,15 @@ func TestAnExhaustedQuotaPausesOnlyItsRun(t *testing.T) {
 	require.Len(t, service.Pauses, 1)
 	assert.EqualValues(t, 2, service.Pauses[0].Run)
 }
+
+func TestARunThatOneEndpointRejectsKeepsCallingItsOther(t *testing.T) {
+	service := newServiceWithoutRuns(t, 20, 2)
+	service.addColdRun(1, 1000, buildModelAt("a", "b"))
+	run := service.addColdRun(5, 1, buildModelAt("a", "b"))
+	service.serveCalls(20 * time.Second)
+	service.injectFault(buildRejection(0), func(start Start) bool { return start.Run == 2 && start.URLIndex == 0 })
+	service.serveCalls(30 * time.Second)
+	savedCount := run.savedStepCount
+	service.serveCalls(200 * time.Second)
+	require.Greater(t, run.savedStepCount-savedCount, int64(700))
+}
