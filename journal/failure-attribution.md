@@ -100,6 +100,9 @@ A run that is rejected only in part, or gets errors, still slows its neighbor, w
 Each success of the limited run lets two more rejections reach the controller. Errors are left out because one call at a time would
 delay the pause that repeated errors must cause.
 
+These tests vary the latency. With an exactly constant one, a single run under a rate limit with `Retry-After: 1` reached only 15% of the limit
+at a latency of 10 s, and 55% at 100 ms. That was not investigated.
+
 ## The bottleneck during a Retry-After
 
 One step with `Retry-After: 3600` stopped its run for an hour, and the status said `dependencies`, since the endpoint had served new steps.

@@ -106,3 +106,18 @@ Those steps precede the full plaza, and use 37% of the slots. Each server used a
   CPU another program uses therefore slows every run, down to 500 calls/s.
 - Nothing is limited with fewer than 128 workers.
 - Workers do not measure their own read delay, and HTTP connections have no priority.
+- Pausing all 32 runs at their full rate once timed out 305 worker sessions. The cause was not found.
+- The gain of keeping collected reports under a rate limit (59466d0) was not measured.
+
+## The main job and a million agents
+
+Both builds alternated on one 32-core machine, with every record checked. The first column is `festival --workers 1000 --slots 1 --time-scale 0.1 --steps 40`,
+and the second `scale/million.yaml --steps 5 --workers 8 --slots 1536 --shards 3`.
+
+| Build | `festival`, s | A million agents, steps/s | Their server CPU time, µs a step |
+| --- | --- | --- | --- |
+| eff135c | no result, 81.05, 80.92 | no result, 111,600, 99,900 | 59.2, 64.1 |
+| 9a581e4 | 106.65, 81.12, 81.13 | 103,200, 107,100, 97,500 | 64.2, 62.5, 68.4 |
+
+During the first pair, the host withheld the CPUs for 4,600 and 2,200 s in all, and eff135c exceeded the 260 s allowed for both commands.
+In the other two pairs, the main job is 0.1% and 0.3% slower. A million agents are 4% and 2% slower, which is less than the runs of one build differ.
