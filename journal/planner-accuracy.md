@@ -65,3 +65,6 @@ At 30 steps, the rows are identical before and after. The answers differ within 
 - **Not tried.** Keys stored in the backend's heap could save up to 5%. The usage map of a report (3%) cannot be reused, because the ledger
   returns it for later reports. The row of 20,000 slots equalled the unlimited run at all three lengths, but nothing guarantees that, and
   omitting one would not shorten the chain.
+
+On an idle 32-core machine, the whole plan of 60 steps then took 32.4, 33.8 and 35.0 s instead of 70.4, 62.6 and 66.4, for a tenth more CPU time.
+Its row of 4,000 slots was already sufficient, which the earlier search had ignored: that one answered 5,420.
