@@ -37,7 +37,7 @@ var remoteBugs = []caseBug{
 	{
 		plantBug("salvage_without_index",
 			replaceCode("storage/store", "salvage.go", "prefixSummary, prefixMessage}", "prefixSummary}")),
-		"remote_bit_flips_in_all_replicas", oneOnThree, `inbox .* on server|differs from the majority`,
+		"remote_bit_flips_in_all_replicas", oneOnThree, `inbox .* on server|` + divergencePattern,
 	},
 }
 

@@ -181,6 +181,9 @@ func flipBitsOfMessageIndex(h *harness, server *cluster.Process) {
 	require.Positive(h.t, flipCount, "%s has no table of the message index", server.Name)
 }
 
+// divergencePattern matches a scrub's report that replicas differ, whether or not a majority of them agrees.
+const divergencePattern = `differs from the majority|no majority agrees`
+
 // salvageMessageIndex reads every inbox afterwards, since the run itself reads only the undelivered messages.
 func salvageMessageIndex(h *harness) {
 	flipBitsInAllReplicas(h)
@@ -190,7 +193,7 @@ func salvageMessageIndex(h *harness) {
 	leader.Start()
 	h.WaitUntilReady()
 	// A salvage may precede this scrub, which would then find and repair its omissions.
-	require.NotContains(h.t, fmt.Sprint(h.scrubCluster()), "differs from the majority")
+	require.NotRegexp(h.t, divergencePattern, fmt.Sprint(h.scrubCluster()))
 	h.requireIntactReplicas()
 	lastStep := h.waitForStatus().MinStep
 	for _, call := range h.recorder.GetCalls(0) {
