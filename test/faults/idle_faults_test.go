@@ -23,9 +23,11 @@ func addIdlePeriods(original fault) fault {
 
 // listIdleCases has every fault once. The general ones rotate through topologies, workloads and speculation.
 func listIdleCases() (cases []targetedFault) {
-	for index, row := range targetedFaults {
-		selected := row.settings[index%len(row.settings)]
-		cases = append(cases, targetedFault{addIdlePeriods(row.fault), []setting{selected}})
+	for _, rows := range [][]targetedFault{manyWorkerCases, targetedFaults} {
+		for index, row := range rows {
+			selected := row.settings[index%len(row.settings)]
+			cases = append(cases, targetedFault{addIdlePeriods(row.fault), []setting{selected}})
+		}
 	}
 	layouts := slices.Concat(topologies, []topology{fiveOnFive})
 	for index, injected := range generalFaults {

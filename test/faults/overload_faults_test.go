@@ -26,12 +26,9 @@ var manyWorkerCases = []targetedFault{
 	buildManyWorkerFault("many_workers_coordinator_frozen", (*harness).findLeader, freezeDuring),
 	buildManyWorkerFault("many_workers_relay_throttled", findBusiestRelay,
 		func(h *harness, relay *cluster.Process, action func()) { throttleDuring(h, action, relay) }),
-	cpuOverloadCase,
-	{addIdlePeriods(cpuOverloadCase.fault), cpuOverloadCase.settings},
+	buildManyWorkerFault("many_workers_cpu_overload", (*harness).findLeader,
+		func(h *harness, _ *cluster.Process, action func()) { throttleDuring(h, action, h.Servers...) }),
 }
-
-var cpuOverloadCase = buildManyWorkerFault("many_workers_cpu_overload", (*harness).findLeader,
-	func(h *harness, _ *cluster.Process, action func()) { throttleDuring(h, action, h.Servers...) })
 
 // buildManyWorkerFault injects a fault three times. injectDuring repairs it as soon as its action returns.
 func buildManyWorkerFault(
