@@ -13,6 +13,7 @@ import (
 	"outstep/internal/analysis/workload"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/world"
+	"outstep/test/fixtures/longtest"
 )
 
 // backendCase is a sparse town with default model settings on one backend.
@@ -100,7 +101,7 @@ func TestTooManySlotsSaturateAFiniteBackendWithoutTimeouts(t *testing.T) {
 }
 
 func TestUnconfiguredLimitsAreFoundWithFewRejections(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	for _, limits := range []string{
 		"calls_per_second: 200, burst: 10", "tokens_per_second: 200000, retry_after_seconds: 1",
 		"concurrent_calls: 200", "calls_per_second: 40, burst: 400, retry_after_seconds: 10",
@@ -112,7 +113,7 @@ func TestUnconfiguredLimitsAreFoundWithFewRejections(t *testing.T) {
 }
 
 func TestAChangeOfCapacityIsFollowedWithinAMinute(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	for _, settings := range []string{
 		"concurrency: 128, finish_abandoned: true", "concurrency: 128, finish_abandoned: true, overload: share",
 		"limits: {calls_per_second: 128, burst: 10}", "limits: {concurrent_calls: 128}",
@@ -150,7 +151,7 @@ func TestProbesOfAHungEndpointDoNotStallACrowd(t *testing.T) {
 }
 
 func TestAnUnlimitedBackendPaysOnlyForTheStart(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	for name, test := range map[string]backendCase{
 		"constant latency":  {},
 		"mostly idle steps": {overrides: []string{"model.stub.idle_share=0.9"}},

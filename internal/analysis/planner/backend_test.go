@@ -11,10 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"outstep/internal/cli/scenario"
+	"outstep/test/fixtures/longtest"
 )
 
 func TestLowerBoundAccountsForTheBackend(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	for settings, expectedRate := range map[string]float64{
 		"{concurrency: 8}": 8,
 		"{endpoints: 2, concurrency: 8, batch_slowdown: 2}":            12 / (1 + 5.0/7), // batches of 6
@@ -58,7 +59,7 @@ func TestSufficientSlotCountExcludesCallsThatWaitInTheBackend(t *testing.T) {
 }
 
 func TestSufficientSlotCountIsNearTheFastestForecast(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	// Running calls evict the prefixes from this pool, so unlimited slots need not be the fastest.
 	loaded, err := scenario.Load("../../../examples/quickstart.yaml", "model.stub.backend.gpu.pool_tokens=900000")
 	require.NoError(t, err)

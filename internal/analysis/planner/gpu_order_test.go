@@ -9,6 +9,7 @@ import (
 	"outstep/internal/analysis/workload"
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/test/fixtures/longtest"
 )
 
 // loadGPUTown returns 2,000 agents on two GPUs. A pool of 900,000 tokens holds about 360 of them.
@@ -20,7 +21,7 @@ func loadGPUTown(t *testing.T, poolTokenCount int, overrides ...string) (*worklo
 }
 
 func TestGPUs_DefaultsApproachTheBestFixedLimitAfterTheStartUp(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for poolTokenCount, bestLimit := range map[int]int{400_000: 32, 900_000: 64} {
 		// The difference of two runs leaves out the start-up, in which the window is far too large.
@@ -35,7 +36,7 @@ func TestGPUs_DefaultsApproachTheBestFixedLimitAfterTheStartUp(t *testing.T) {
 }
 
 func TestGPUs_ATrialFindsACacheThatIsNotReported(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	trace, config := loadGPUTown(t, 900_000, "model.stub.backend.omit_usage=true", "model.calls_per_endpoint=64")
 	outcome := simulateTrace(t, trace, config)
@@ -43,14 +44,14 @@ func TestGPUs_ATrialFindsACacheThatIsNotReported(t *testing.T) {
 }
 
 func TestGPUs_AgentsKeepTheirEndpointsIfThePoolsHoldTheTown(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	trace, config := loadGPUTown(t, 1e9, "model.stub.backend.endpoints=4")
 	require.Less(t, simulateTrace(t, trace, config).MissCount, int64(2*trace.AgentCount))
 }
 
 func TestGPUs_AShortLookaheadKeepsUpWithTheBestLockstep(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	// The pools hold about half of the town, so a fixed order would never hit.
 	trace, config := loadGPUTown(t, 900_000, "agents.generate.count=1400", "lookahead=2")

@@ -62,7 +62,7 @@ func planTown(t *testing.T, slotCounts []int, overrides ...string) *Plan {
 }
 
 func TestForecastLiesBetweenTheLowerBoundAndLockstep(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	plan := planTown(t, []int{1, 20, 200, 400})
 	require.InEpsilon(t, plan.Forecasts[0].LowerBoundSeconds, plan.Forecasts[0].WallSeconds, 1e-9)
 	for _, forecast := range plan.Forecasts[1:] {
@@ -107,7 +107,7 @@ func TestHedgingBacksOffWhenHedgesNeverWin(t *testing.T) {
 }
 
 func TestHedgingDoesNotBackOffAfterTheEarlyLossesOfABurst(t *testing.T) {
-	skipUnlessLongRun(t)
+	longtest.SkipIfShort(t)
 	hedged := simulateTown(t, "model.hedging.budget=0.25", "model.stub.redraw_share=0.5", "max_skew=1",
 		"agents.generate.count=20000", "steps=15", "radius=0")
 	require.Greater(t, hedged.HedgeCount, int64(0.2*20000*15))
@@ -171,14 +171,4 @@ func TestSuggestSpeculation(t *testing.T) {
 	_, config := loadTown(t, "model.hedging.budget=0.1")
 	require.Contains(t, SuggestSpeculation(config.Model, 0.2), "idle 80% of the time, so model.prediction may")
 	require.Empty(t, SuggestSpeculation(config.Model, 0.95))
-}
-
-// skipUnlessLongRun marks a long simulation. The race check uses -short and omits it, because each simulation has one
-// goroutine, and shorter tests run several at once.
-func skipUnlessLongRun(t *testing.T) {
-	t.Helper()
-	longtest.SkipUnlessEnabled(t)
-	if testing.Short() {
-		t.Skip("long simulations do not run with -short")
-	}
 }
