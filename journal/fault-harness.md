@@ -221,3 +221,14 @@ the harness's own proxies and model. That delay is now 200 to 500 ms, so that a 
 The straggler's warm-up must save 10,000 steps within the 20 s progress bound, so it also measures the machine. With 8 six-server
 straggler cases at once on 8 cores, 30 of 41 failed that bound. Of 7 at once, 6 failed with the first release's binary and 3 with the new one. With 4 at
 once none failed. The bound stays, and `make faults` gives each case two cores.
+
+## Checks that failed by chance
+
+| Check | Cause | Change | Rejected |
+| --- | --- | --- | --- |
+| `TestHost_HealsAfterEachOfThreeLosses` | Its helper listed a node's replicas once, and waited for one that a canceled move had removed. The failure left no log, but a server that returns during healing gave the same message in 13 of 24 runs. | It lists them at each poll, and 0 of 24 failed. A first version dropped the states of incomplete polls, which was less strict. | Starving the test of CPU reproduced only other timeouts. |
+| 200 seeds with remote effects must roll back an arrival | None did after the controller changed. | Every seed that allows that fault tries it: 37 times in 600 seeds. | Other seeds, which would pass only until the next change |
+| The planted bug `salvage_without_index` | A scrub found no majority, and the case looked only for a replica that differs from one. | The case refuses both reports, and the planted bug may cause either. | |
+
+The steps of CI added up to about 35 minutes. The fault matrix keeps 80% of the cores busy, so nothing can run beside it. The simulation's seeds and
+planted bugs, which took 264 s, now run at the lowest priority beside the earlier steps. CI then took 1,543 s with warm caches.
