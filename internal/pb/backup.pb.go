@@ -271,7 +271,9 @@ type RestoreRequest struct {
 	// First message only. Unless 0, it identifies the attempts of one restore.
 	RestoreId uint64 `protobuf:"fixed64,2,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// The payload of the file's next frame: a compressed BackupBlock.
-	Payload       []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	Payload []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	// First message only.
+	Condition     *ControlCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *RestoreRequest) GetPayload() []byte {
 	return nil
 }
 
+func (x *RestoreRequest) GetCondition() *ControlCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 var File_outstep_v1_backup_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_backup_proto_rawDesc = "" +
@@ -345,12 +354,13 @@ const file_outstep_v1_backup_proto_rawDesc = "" +
 	"\bmin_step\x18\x02 \x01(\x05R\aminStep\"d\n" +
 	"\rBackupTrailer\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x120\n" +
-	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"]\n" +
+	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"\x99\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x02 \x01(\x06R\trestoreId\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayloadB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\apayload\x18\x03 \x01(\fR\apayload\x12:\n" +
+	"\tcondition\x18\x04 \x01(\v2\x1c.outstep.v1.ControlConditionR\tconditionB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_backup_proto_rawDescOnce sync.Once
@@ -366,14 +376,15 @@ func file_outstep_v1_backup_proto_rawDescGZIP() []byte {
 
 var file_outstep_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_outstep_v1_backup_proto_goTypes = []any{
-	(*BackupBlock)(nil),    // 0: outstep.v1.BackupBlock
-	(*BackupHeader)(nil),   // 1: outstep.v1.BackupHeader
-	(*BackupTrailer)(nil),  // 2: outstep.v1.BackupTrailer
-	(*RestoreRequest)(nil), // 3: outstep.v1.RestoreRequest
-	(*AgentIDs)(nil),       // 4: outstep.v1.AgentIDs
-	(*MessageList)(nil),    // 5: outstep.v1.MessageList
-	(*Run)(nil),            // 6: outstep.v1.Run
-	(*Progress)(nil),       // 7: outstep.v1.Progress
+	(*BackupBlock)(nil),      // 0: outstep.v1.BackupBlock
+	(*BackupHeader)(nil),     // 1: outstep.v1.BackupHeader
+	(*BackupTrailer)(nil),    // 2: outstep.v1.BackupTrailer
+	(*RestoreRequest)(nil),   // 3: outstep.v1.RestoreRequest
+	(*AgentIDs)(nil),         // 4: outstep.v1.AgentIDs
+	(*MessageList)(nil),      // 5: outstep.v1.MessageList
+	(*Run)(nil),              // 6: outstep.v1.Run
+	(*Progress)(nil),         // 7: outstep.v1.Progress
+	(*ControlCondition)(nil), // 8: outstep.v1.ControlCondition
 }
 var file_outstep_v1_backup_proto_depIdxs = []int32{
 	1, // 0: outstep.v1.BackupBlock.header:type_name -> outstep.v1.BackupHeader
@@ -383,11 +394,12 @@ var file_outstep_v1_backup_proto_depIdxs = []int32{
 	6, // 4: outstep.v1.BackupHeader.run:type_name -> outstep.v1.Run
 	6, // 5: outstep.v1.BackupTrailer.run:type_name -> outstep.v1.Run
 	7, // 6: outstep.v1.BackupTrailer.progress:type_name -> outstep.v1.Progress
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 7: outstep.v1.RestoreRequest.condition:type_name -> outstep.v1.ControlCondition
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_backup_proto_init() }

@@ -88,7 +88,8 @@ type SubmitRequest struct {
 	AllowModelChange bool     `protobuf:"varint,3,opt,name=allow_model_change,json=allowModelChange,proto3" json:"allow_model_change,omitempty"`
 	// The scenario keys that the user named on the command line. A resubmission
 	// removes a limit only if its key, or a section that contains it, is listed.
-	ExplicitKeys []string `protobuf:"bytes,5,rep,name=explicit_keys,json=explicitKeys,proto3" json:"explicit_keys,omitempty"`
+	ExplicitKeys []string          `protobuf:"bytes,5,rep,name=explicit_keys,json=explicitKeys,proto3" json:"explicit_keys,omitempty"`
+	Condition    *ControlCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
 	// Over the whole stream: spec.agent_count agents in id order.
 	Agents []*InitialAgent `protobuf:"bytes,4,rep,name=agents,proto3" json:"agents,omitempty"`
 	// After the last agent, the undelivered messages of a fork's origin, by recipient and then in the order of an inbox.
@@ -152,6 +153,13 @@ func (x *SubmitRequest) GetAllowModelChange() bool {
 func (x *SubmitRequest) GetExplicitKeys() []string {
 	if x != nil {
 		return x.ExplicitKeys
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetCondition() *ControlCondition {
+	if x != nil {
+		return x.Condition
 	}
 	return nil
 }
@@ -488,7 +496,8 @@ type ControlRunRequest struct {
 	RunUid uint64    `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
 	Action RunAction `protobuf:"varint,2,opt,name=action,proto3,enum=outstep.v1.RunAction" json:"action,omitempty"`
 	// The new Run.pause_step, for RUN_ACTION_SET_PAUSE_STEP.
-	PauseStep     int32 `protobuf:"varint,3,opt,name=pause_step,json=pauseStep,proto3" json:"pause_step,omitempty"`
+	PauseStep     int32             `protobuf:"varint,3,opt,name=pause_step,json=pauseStep,proto3" json:"pause_step,omitempty"`
+	Condition     *ControlCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,18 +553,115 @@ func (x *ControlRunRequest) GetPauseStep() int32 {
 	return 0
 }
 
+func (x *ControlRunRequest) GetCondition() *ControlCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+type GetControlVersionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No run need have this name.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetControlVersionRequest) Reset() {
+	*x = GetControlVersionRequest{}
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetControlVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetControlVersionRequest) ProtoMessage() {}
+
+func (x *GetControlVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetControlVersionRequest.ProtoReflect.Descriptor instead.
+func (*GetControlVersionRequest) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetControlVersionRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ControlVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControlVersion) Reset() {
+	*x = ControlVersion{}
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControlVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControlVersion) ProtoMessage() {}
+
+func (x *ControlVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControlVersion.ProtoReflect.Descriptor instead.
+func (*ControlVersion) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ControlVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type RewindRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RunUid uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
 	// Only compute the response.
-	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun        bool              `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Condition     *ControlCondition `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RewindRequest) Reset() {
 	*x = RewindRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +673,7 @@ func (x *RewindRequest) String() string {
 func (*RewindRequest) ProtoMessage() {}
 
 func (x *RewindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +686,7 @@ func (x *RewindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRequest.ProtoReflect.Descriptor instead.
 func (*RewindRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RewindRequest) GetRunUid() uint64 {
@@ -597,6 +703,13 @@ func (x *RewindRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *RewindRequest) GetCondition() *ControlCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 type RewindResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why the shards disagree. Empty if they do not, and then nothing is changed.
@@ -610,7 +723,7 @@ type RewindResponse struct {
 
 func (x *RewindResponse) Reset() {
 	*x = RewindResponse{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +735,7 @@ func (x *RewindResponse) String() string {
 func (*RewindResponse) ProtoMessage() {}
 
 func (x *RewindResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +748,7 @@ func (x *RewindResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindResponse.ProtoReflect.Descriptor instead.
 func (*RewindResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RewindResponse) GetInconsistency() string {
@@ -671,7 +784,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +796,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +809,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetActivityRequest) GetRunUid() uint64 {
@@ -761,7 +874,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +886,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +899,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Activity) GetWorkerCount() int32 {
@@ -951,7 +1064,7 @@ type CallMetrics struct {
 
 func (x *CallMetrics) Reset() {
 	*x = CallMetrics{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1076,7 @@ func (x *CallMetrics) String() string {
 func (*CallMetrics) ProtoMessage() {}
 
 func (x *CallMetrics) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1089,7 @@ func (x *CallMetrics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallMetrics.ProtoReflect.Descriptor instead.
 func (*CallMetrics) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CallMetrics) GetOutcomeCounts() []int64 {
@@ -1055,7 +1168,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1180,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1193,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Failure) GetMessage() string {
@@ -1133,7 +1246,7 @@ type StepStatus struct {
 
 func (x *StepStatus) Reset() {
 	*x = StepStatus{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1258,7 @@ func (x *StepStatus) String() string {
 func (*StepStatus) ProtoMessage() {}
 
 func (x *StepStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1271,7 @@ func (x *StepStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStatus.ProtoReflect.Descriptor instead.
 func (*StepStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StepStatus) GetAgentId() string {
@@ -1227,7 +1340,7 @@ type ExplainAgentRequest struct {
 
 func (x *ExplainAgentRequest) Reset() {
 	*x = ExplainAgentRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1352,7 @@ func (x *ExplainAgentRequest) String() string {
 func (*ExplainAgentRequest) ProtoMessage() {}
 
 func (x *ExplainAgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1365,7 @@ func (x *ExplainAgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainAgentRequest.ProtoReflect.Descriptor instead.
 func (*ExplainAgentRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExplainAgentRequest) GetRunUid() uint64 {
@@ -1279,7 +1392,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1404,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1417,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Explanation) GetChain() []*StepStatus {
@@ -1323,7 +1436,7 @@ type GetLiveMapRequest struct {
 
 func (x *GetLiveMapRequest) Reset() {
 	*x = GetLiveMapRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[15]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1448,7 @@ func (x *GetLiveMapRequest) String() string {
 func (*GetLiveMapRequest) ProtoMessage() {}
 
 func (x *GetLiveMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[15]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1461,7 @@ func (x *GetLiveMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLiveMapRequest.ProtoReflect.Descriptor instead.
 func (*GetLiveMapRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetLiveMapRequest) GetRunUid() uint64 {
@@ -1371,7 +1484,7 @@ type LiveMap struct {
 
 func (x *LiveMap) Reset() {
 	*x = LiveMap{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[16]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1496,7 @@ func (x *LiveMap) String() string {
 func (*LiveMap) ProtoMessage() {}
 
 func (x *LiveMap) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[16]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1509,7 @@ func (x *LiveMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveMap.ProtoReflect.Descriptor instead.
 func (*LiveMap) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LiveMap) GetX() []int32 {
@@ -1429,7 +1542,7 @@ type FindWorkersRequest struct {
 
 func (x *FindWorkersRequest) Reset() {
 	*x = FindWorkersRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[17]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1554,7 @@ func (x *FindWorkersRequest) String() string {
 func (*FindWorkersRequest) ProtoMessage() {}
 
 func (x *FindWorkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[17]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1567,7 @@ func (x *FindWorkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindWorkersRequest.ProtoReflect.Descriptor instead.
 func (*FindWorkersRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindWorkersRequest) GetWorkerIds() []uint64 {
@@ -1476,7 +1589,7 @@ type WorkerPresence struct {
 
 func (x *WorkerPresence) Reset() {
 	*x = WorkerPresence{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[18]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1601,7 @@ func (x *WorkerPresence) String() string {
 func (*WorkerPresence) ProtoMessage() {}
 
 func (x *WorkerPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[18]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1614,7 @@ func (x *WorkerPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPresence.ProtoReflect.Descriptor instead.
 func (*WorkerPresence) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WorkerPresence) GetConnectedIds() []uint64 {
@@ -1523,12 +1636,13 @@ var File_outstep_v1_coordinator_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/coordinator.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\x91\x02\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xcd\x02\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
 	"\x12allow_model_change\x18\x03 \x01(\bR\x10allowModelChange\x12#\n" +
-	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x120\n" +
+	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x12:\n" +
+	"\tcondition\x18\a \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\x120\n" +
 	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\x12>\n" +
 	"\x10carried_messages\x18\x06 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\"\x9c\x02\n" +
 	"\fInitialAgent\x12\x0e\n" +
@@ -1562,15 +1676,21 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"z\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb6\x01\n" +
 	"\x11ControlRunRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12-\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x15.outstep.v1.RunActionR\x06action\x12\x1d\n" +
 	"\n" +
-	"pause_step\x18\x03 \x01(\x05R\tpauseStep\"A\n" +
+	"pause_step\x18\x03 \x01(\x05R\tpauseStep\x12:\n" +
+	"\tcondition\x18\x04 \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\".\n" +
+	"\x18GetControlVersionRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"*\n" +
+	"\x0eControlVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"}\n" +
 	"\rRewindRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"s\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12:\n" +
+	"\tcondition\x18\x03 \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\"s\n" +
 	"\x0eRewindResponse\x12$\n" +
 	"\rinconsistency\x18\x01 \x01(\tR\rinconsistency\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x05R\x04step\x12'\n" +
@@ -1674,54 +1794,60 @@ func file_outstep_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_outstep_v1_coordinator_proto_goTypes = []any{
-	(RunAction)(0),              // 0: outstep.v1.RunAction
-	(*SubmitRequest)(nil),       // 1: outstep.v1.SubmitRequest
-	(*InitialAgent)(nil),        // 2: outstep.v1.InitialAgent
-	(*SubmitResponse)(nil),      // 3: outstep.v1.SubmitResponse
-	(*ReserveRerunRequest)(nil), // 4: outstep.v1.ReserveRerunRequest
-	(*SettleRerunRequest)(nil),  // 5: outstep.v1.SettleRerunRequest
-	(*ControlRunRequest)(nil),   // 6: outstep.v1.ControlRunRequest
-	(*RewindRequest)(nil),       // 7: outstep.v1.RewindRequest
-	(*RewindResponse)(nil),      // 8: outstep.v1.RewindResponse
-	(*GetActivityRequest)(nil),  // 9: outstep.v1.GetActivityRequest
-	(*Activity)(nil),            // 10: outstep.v1.Activity
-	(*CallMetrics)(nil),         // 11: outstep.v1.CallMetrics
-	(*Failure)(nil),             // 12: outstep.v1.Failure
-	(*StepStatus)(nil),          // 13: outstep.v1.StepStatus
-	(*ExplainAgentRequest)(nil), // 14: outstep.v1.ExplainAgentRequest
-	(*Explanation)(nil),         // 15: outstep.v1.Explanation
-	(*GetLiveMapRequest)(nil),   // 16: outstep.v1.GetLiveMapRequest
-	(*LiveMap)(nil),             // 17: outstep.v1.LiveMap
-	(*FindWorkersRequest)(nil),  // 18: outstep.v1.FindWorkersRequest
-	(*WorkerPresence)(nil),      // 19: outstep.v1.WorkerPresence
-	nil,                         // 20: outstep.v1.SettleRerunRequest.UsageEntry
-	(*RunSpec)(nil),             // 21: outstep.v1.RunSpec
-	(*Message)(nil),             // 22: outstep.v1.Message
-	(*Run)(nil),                 // 23: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 24: google.protobuf.Duration
+	(RunAction)(0),                   // 0: outstep.v1.RunAction
+	(*SubmitRequest)(nil),            // 1: outstep.v1.SubmitRequest
+	(*InitialAgent)(nil),             // 2: outstep.v1.InitialAgent
+	(*SubmitResponse)(nil),           // 3: outstep.v1.SubmitResponse
+	(*ReserveRerunRequest)(nil),      // 4: outstep.v1.ReserveRerunRequest
+	(*SettleRerunRequest)(nil),       // 5: outstep.v1.SettleRerunRequest
+	(*ControlRunRequest)(nil),        // 6: outstep.v1.ControlRunRequest
+	(*GetControlVersionRequest)(nil), // 7: outstep.v1.GetControlVersionRequest
+	(*ControlVersion)(nil),           // 8: outstep.v1.ControlVersion
+	(*RewindRequest)(nil),            // 9: outstep.v1.RewindRequest
+	(*RewindResponse)(nil),           // 10: outstep.v1.RewindResponse
+	(*GetActivityRequest)(nil),       // 11: outstep.v1.GetActivityRequest
+	(*Activity)(nil),                 // 12: outstep.v1.Activity
+	(*CallMetrics)(nil),              // 13: outstep.v1.CallMetrics
+	(*Failure)(nil),                  // 14: outstep.v1.Failure
+	(*StepStatus)(nil),               // 15: outstep.v1.StepStatus
+	(*ExplainAgentRequest)(nil),      // 16: outstep.v1.ExplainAgentRequest
+	(*Explanation)(nil),              // 17: outstep.v1.Explanation
+	(*GetLiveMapRequest)(nil),        // 18: outstep.v1.GetLiveMapRequest
+	(*LiveMap)(nil),                  // 19: outstep.v1.LiveMap
+	(*FindWorkersRequest)(nil),       // 20: outstep.v1.FindWorkersRequest
+	(*WorkerPresence)(nil),           // 21: outstep.v1.WorkerPresence
+	nil,                              // 22: outstep.v1.SettleRerunRequest.UsageEntry
+	(*RunSpec)(nil),                  // 23: outstep.v1.RunSpec
+	(*ControlCondition)(nil),         // 24: outstep.v1.ControlCondition
+	(*Message)(nil),                  // 25: outstep.v1.Message
+	(*Run)(nil),                      // 26: outstep.v1.Run
+	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
-	21, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
-	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
-	22, // 2: outstep.v1.SubmitRequest.carried_messages:type_name -> outstep.v1.Message
-	23, // 3: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
-	20, // 4: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
-	0,  // 5: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
-	12, // 6: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
-	24, // 7: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
-	13, // 8: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
-	11, // 9: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
-	24, // 10: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
-	24, // 11: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	24, // 12: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
-	13, // 13: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	23, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
+	24, // 1: outstep.v1.SubmitRequest.condition:type_name -> outstep.v1.ControlCondition
+	2,  // 2: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
+	25, // 3: outstep.v1.SubmitRequest.carried_messages:type_name -> outstep.v1.Message
+	26, // 4: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
+	22, // 5: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
+	0,  // 6: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
+	24, // 7: outstep.v1.ControlRunRequest.condition:type_name -> outstep.v1.ControlCondition
+	24, // 8: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
+	14, // 9: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
+	27, // 10: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	15, // 11: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
+	13, // 12: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
+	27, // 13: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
+	27, // 14: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	27, // 15: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
+	15, // 16: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_coordinator_proto_init() }
@@ -1737,7 +1863,7 @@ func file_outstep_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_coordinator_proto_rawDesc), len(file_outstep_v1_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -253,9 +253,11 @@ type Run struct {
 	// Unless 0, no agent passes this step, and the run pauses once all have saved it.
 	PauseStep int32 `protobuf:"varint,24,opt,name=pause_step,json=pauseStep,proto3" json:"pause_step,omitempty"`
 	// Requests may have been sent up to at least this step, whatever the saved history shows.
-	ClosedStep    int32 `protobuf:"varint,37,opt,name=closed_step,json=closedStep,proto3" json:"closed_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClosedStep int32 `protobuf:"varint,37,opt,name=closed_step,json=closedStep,proto3" json:"closed_step,omitempty"`
+	// ControlCondition.request_id of the latest requests that took effect, oldest first. Backups omit them.
+	ControlRequestIds []uint64 `protobuf:"fixed64,45,rep,packed,name=control_request_ids,json=controlRequestIds,proto3" json:"control_request_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -407,6 +409,68 @@ func (x *Run) GetClosedStep() int32 {
 	return 0
 }
 
+func (x *Run) GetControlRequestIds() []uint64 {
+	if x != nil {
+		return x.ControlRequestIds
+	}
+	return nil
+}
+
+// ControlCondition keeps a delayed or repeated control request from overriding a later one.
+type ControlCondition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the request fails with ABORTED unless this is the current ControlVersion of the run's name.
+	Version *uint64 `protobuf:"fixed64,1,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	// Unless 0, it identifies the attempts of one request, which take effect at most once.
+	RequestId     uint64 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControlCondition) Reset() {
+	*x = ControlCondition{}
+	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControlCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControlCondition) ProtoMessage() {}
+
+func (x *ControlCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControlCondition.ProtoReflect.Descriptor instead.
+func (*ControlCondition) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ControlCondition) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
+}
+
+func (x *ControlCondition) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 // Reruns is what the model calls of verification count against the run's budgets.
 type Reruns struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -420,7 +484,7 @@ type Reruns struct {
 
 func (x *Reruns) Reset() {
 	*x = Reruns{}
-	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	mi := &file_outstep_v1_run_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +496,7 @@ func (x *Reruns) String() string {
 func (*Reruns) ProtoMessage() {}
 
 func (x *Reruns) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	mi := &file_outstep_v1_run_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +509,7 @@ func (x *Reruns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reruns.ProtoReflect.Descriptor instead.
 func (*Reruns) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Reruns) GetUsage() map[string]float64 {
@@ -475,7 +539,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_outstep_v1_run_proto_msgTypes[2]
+	mi := &file_outstep_v1_run_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +551,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[2]
+	mi := &file_outstep_v1_run_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +564,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reservation) GetAllowances() map[string]float64 {
@@ -546,7 +610,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_outstep_v1_run_proto_msgTypes[3]
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +622,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[3]
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +635,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ledger) GetVersion() uint64 {
@@ -672,7 +736,7 @@ type EndpointLimits struct {
 
 func (x *EndpointLimits) Reset() {
 	*x = EndpointLimits{}
-	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +748,7 @@ func (x *EndpointLimits) String() string {
 func (*EndpointLimits) ProtoMessage() {}
 
 func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +761,7 @@ func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointLimits.ProtoReflect.Descriptor instead.
 func (*EndpointLimits) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EndpointLimits) GetWindow() float32 {
@@ -767,7 +831,7 @@ type CostSample struct {
 
 func (x *CostSample) Reset() {
 	*x = CostSample{}
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +843,7 @@ func (x *CostSample) String() string {
 func (*CostSample) ProtoMessage() {}
 
 func (x *CostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +856,7 @@ func (x *CostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostSample.ProtoReflect.Descriptor instead.
 func (*CostSample) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CostSample) GetTotal() float64 {
@@ -846,7 +910,7 @@ type ModelChange struct {
 
 func (x *ModelChange) Reset() {
 	*x = ModelChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +922,7 @@ func (x *ModelChange) String() string {
 func (*ModelChange) ProtoMessage() {}
 
 func (x *ModelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +935,7 @@ func (x *ModelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelChange.ProtoReflect.Descriptor instead.
 func (*ModelChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ModelChange) GetMinStep() int32 {
@@ -937,7 +1001,7 @@ type RunSpec struct {
 
 func (x *RunSpec) Reset() {
 	*x = RunSpec{}
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1013,7 @@ func (x *RunSpec) String() string {
 func (*RunSpec) ProtoMessage() {}
 
 func (x *RunSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1026,7 @@ func (x *RunSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSpec.ProtoReflect.Descriptor instead.
 func (*RunSpec) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunSpec) GetSeed() uint64 {
@@ -1102,7 +1166,7 @@ type ParamChange struct {
 
 func (x *ParamChange) Reset() {
 	*x = ParamChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1178,7 @@ func (x *ParamChange) String() string {
 func (*ParamChange) ProtoMessage() {}
 
 func (x *ParamChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1191,7 @@ func (x *ParamChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParamChange.ProtoReflect.Descriptor instead.
 func (*ParamChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ParamChange) GetStep() int32 {
@@ -1174,7 +1238,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1250,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1263,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -1319,7 +1383,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xd7\x05\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\x87\x06\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -1342,10 +1406,17 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"pause_step\x18\x18 \x01(\x05R\tpauseStep\x12\x1f\n" +
 	"\vclosed_step\x18% \x01(\x05R\n" +
-	"closedStep\x1a?\n" +
+	"closedStep\x12.\n" +
+	"\x13control_request_ids\x18- \x03(\x06R\x11controlRequestIds\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x9b\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\\\n" +
+	"\x10ControlCondition\x12\x1d\n" +
+	"\aversion\x18\x01 \x01(\x06H\x00R\aversion\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestIdB\n" +
+	"\n" +
+	"\b_version\"\x9b\x02\n" +
 	"\x06Reruns\x123\n" +
 	"\x05usage\x18\x01 \x03(\v2\x1d.outstep.v1.Reruns.UsageEntryR\x05usage\x12H\n" +
 	"\freservations\x18\x02 \x03(\v2$.outstep.v1.Reruns.ReservationsEntryR\freservations\x1a8\n" +
@@ -1495,64 +1566,65 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
 	(ModelKind)(0),              // 2: outstep.v1.ModelKind
 	(DispatchOrder)(0),          // 3: outstep.v1.DispatchOrder
 	(*Run)(nil),                 // 4: outstep.v1.Run
-	(*Reruns)(nil),              // 5: outstep.v1.Reruns
-	(*Reservation)(nil),         // 6: outstep.v1.Reservation
-	(*Ledger)(nil),              // 7: outstep.v1.Ledger
-	(*EndpointLimits)(nil),      // 8: outstep.v1.EndpointLimits
-	(*CostSample)(nil),          // 9: outstep.v1.CostSample
-	(*ModelChange)(nil),         // 10: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 11: outstep.v1.RunSpec
-	(*ParamChange)(nil),         // 12: outstep.v1.ParamChange
-	(*Model)(nil),               // 13: outstep.v1.Model
-	nil,                         // 14: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 15: outstep.v1.Reruns.UsageEntry
-	nil,                         // 16: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 17: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 18: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 19: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 20: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 21: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 22: outstep.v1.Model.BudgetEntry
-	nil,                         // 23: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 24: outstep.v1.Model.MaxUsagePerCallEntry
-	(*OpenAI)(nil),              // 25: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 26: google.protobuf.Duration
+	(*ControlCondition)(nil),    // 5: outstep.v1.ControlCondition
+	(*Reruns)(nil),              // 6: outstep.v1.Reruns
+	(*Reservation)(nil),         // 7: outstep.v1.Reservation
+	(*Ledger)(nil),              // 8: outstep.v1.Ledger
+	(*EndpointLimits)(nil),      // 9: outstep.v1.EndpointLimits
+	(*CostSample)(nil),          // 10: outstep.v1.CostSample
+	(*ModelChange)(nil),         // 11: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 12: outstep.v1.RunSpec
+	(*ParamChange)(nil),         // 13: outstep.v1.ParamChange
+	(*Model)(nil),               // 14: outstep.v1.Model
+	nil,                         // 15: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 16: outstep.v1.Reruns.UsageEntry
+	nil,                         // 17: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 18: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 19: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 20: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 21: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 22: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 23: outstep.v1.Model.BudgetEntry
+	nil,                         // 24: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 25: outstep.v1.Model.MaxUsagePerCallEntry
+	(*OpenAI)(nil),              // 26: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 27: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	11, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	12, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	10, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	14, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
-	7,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
-	5,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	15, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	16, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	17, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	18, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	19, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	20, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	21, // 12: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	11, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	15, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	8,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
+	6,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
+	16, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	17, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	18, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	19, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	20, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	21, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	22, // 12: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
 	1,  // 13: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	13, // 14: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	12, // 15: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	14, // 14: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	13, // 15: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
 	2,  // 16: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	25, // 17: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	26, // 18: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	26, // 19: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	22, // 20: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	23, // 21: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	24, // 22: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	26, // 17: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	27, // 18: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	27, // 19: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	23, // 20: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	24, // 21: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	25, // 22: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
 	3,  // 23: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	6,  // 24: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	9,  // 25: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	8,  // 26: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	7,  // 24: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	10, // 25: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	9,  // 26: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
@@ -1566,13 +1638,14 @@ func file_outstep_v1_run_proto_init() {
 		return
 	}
 	file_outstep_v1_openai_proto_init()
+	file_outstep_v1_run_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

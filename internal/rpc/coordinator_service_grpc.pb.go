@@ -21,18 +21,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	CoordinatorService_Schedule_FullMethodName     = "/outstep.v1.CoordinatorService/Schedule"
-	CoordinatorService_Relay_FullMethodName        = "/outstep.v1.CoordinatorService/Relay"
-	CoordinatorService_Submit_FullMethodName       = "/outstep.v1.CoordinatorService/Submit"
-	CoordinatorService_Restore_FullMethodName      = "/outstep.v1.CoordinatorService/Restore"
-	CoordinatorService_ControlRun_FullMethodName   = "/outstep.v1.CoordinatorService/ControlRun"
-	CoordinatorService_Rewind_FullMethodName       = "/outstep.v1.CoordinatorService/Rewind"
-	CoordinatorService_ReserveRerun_FullMethodName = "/outstep.v1.CoordinatorService/ReserveRerun"
-	CoordinatorService_SettleRerun_FullMethodName  = "/outstep.v1.CoordinatorService/SettleRerun"
-	CoordinatorService_GetActivity_FullMethodName  = "/outstep.v1.CoordinatorService/GetActivity"
-	CoordinatorService_ExplainAgent_FullMethodName = "/outstep.v1.CoordinatorService/ExplainAgent"
-	CoordinatorService_GetLiveMap_FullMethodName   = "/outstep.v1.CoordinatorService/GetLiveMap"
-	CoordinatorService_FindWorkers_FullMethodName  = "/outstep.v1.CoordinatorService/FindWorkers"
+	CoordinatorService_Schedule_FullMethodName          = "/outstep.v1.CoordinatorService/Schedule"
+	CoordinatorService_Relay_FullMethodName             = "/outstep.v1.CoordinatorService/Relay"
+	CoordinatorService_Submit_FullMethodName            = "/outstep.v1.CoordinatorService/Submit"
+	CoordinatorService_Restore_FullMethodName           = "/outstep.v1.CoordinatorService/Restore"
+	CoordinatorService_GetControlVersion_FullMethodName = "/outstep.v1.CoordinatorService/GetControlVersion"
+	CoordinatorService_ControlRun_FullMethodName        = "/outstep.v1.CoordinatorService/ControlRun"
+	CoordinatorService_Rewind_FullMethodName            = "/outstep.v1.CoordinatorService/Rewind"
+	CoordinatorService_ReserveRerun_FullMethodName      = "/outstep.v1.CoordinatorService/ReserveRerun"
+	CoordinatorService_SettleRerun_FullMethodName       = "/outstep.v1.CoordinatorService/SettleRerun"
+	CoordinatorService_GetActivity_FullMethodName       = "/outstep.v1.CoordinatorService/GetActivity"
+	CoordinatorService_ExplainAgent_FullMethodName      = "/outstep.v1.CoordinatorService/ExplainAgent"
+	CoordinatorService_GetLiveMap_FullMethodName        = "/outstep.v1.CoordinatorService/GetLiveMap"
+	CoordinatorService_FindWorkers_FullMethodName       = "/outstep.v1.CoordinatorService/FindWorkers"
 )
 
 // CoordinatorServiceClient is the client API for CoordinatorService service.
@@ -50,6 +51,7 @@ type CoordinatorServiceClient interface {
 	Submit(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.SubmitRequest, pb.SubmitResponse], error)
 	// Creates a run from a backup. It is paused unless it had ended.
 	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.RestoreRequest, pb.SubmitResponse], error)
+	GetControlVersion(ctx context.Context, in *pb.GetControlVersionRequest, opts ...grpc.CallOption) (*pb.ControlVersion, error)
 	ControlRun(ctx context.Context, in *pb.ControlRunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Returns the shards of an inconsistent run to a step on which they agree, and leaves it paused.
 	Rewind(ctx context.Context, in *pb.RewindRequest, opts ...grpc.CallOption) (*pb.RewindResponse, error)
@@ -122,6 +124,16 @@ func (c *coordinatorServiceClient) Restore(ctx context.Context, opts ...grpc.Cal
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CoordinatorService_RestoreClient = grpc.ClientStreamingClient[pb.RestoreRequest, pb.SubmitResponse]
+
+func (c *coordinatorServiceClient) GetControlVersion(ctx context.Context, in *pb.GetControlVersionRequest, opts ...grpc.CallOption) (*pb.ControlVersion, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.ControlVersion)
+	err := c.cc.Invoke(ctx, CoordinatorService_GetControlVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *coordinatorServiceClient) ControlRun(ctx context.Context, in *pb.ControlRunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -218,6 +230,7 @@ type CoordinatorServiceServer interface {
 	Submit(grpc.ClientStreamingServer[pb.SubmitRequest, pb.SubmitResponse]) error
 	// Creates a run from a backup. It is paused unless it had ended.
 	Restore(grpc.ClientStreamingServer[pb.RestoreRequest, pb.SubmitResponse]) error
+	GetControlVersion(context.Context, *pb.GetControlVersionRequest) (*pb.ControlVersion, error)
 	ControlRun(context.Context, *pb.ControlRunRequest) (*emptypb.Empty, error)
 	// Returns the shards of an inconsistent run to a step on which they agree, and leaves it paused.
 	Rewind(context.Context, *pb.RewindRequest) (*pb.RewindResponse, error)
@@ -250,6 +263,9 @@ func (UnimplementedCoordinatorServiceServer) Submit(grpc.ClientStreamingServer[p
 }
 func (UnimplementedCoordinatorServiceServer) Restore(grpc.ClientStreamingServer[pb.RestoreRequest, pb.SubmitResponse]) error {
 	return status.Error(codes.Unimplemented, "method Restore not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) GetControlVersion(context.Context, *pb.GetControlVersionRequest) (*pb.ControlVersion, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetControlVersion not implemented")
 }
 func (UnimplementedCoordinatorServiceServer) ControlRun(context.Context, *pb.ControlRunRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ControlRun not implemented")
@@ -323,6 +339,24 @@ func _CoordinatorService_Restore_Handler(srv interface{}, stream grpc.ServerStre
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CoordinatorService_RestoreServer = grpc.ClientStreamingServer[pb.RestoreRequest, pb.SubmitResponse]
+
+func _CoordinatorService_GetControlVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.GetControlVersionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServiceServer).GetControlVersion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorService_GetControlVersion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServiceServer).GetControlVersion(ctx, req.(*pb.GetControlVersionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _CoordinatorService_ControlRun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(pb.ControlRunRequest)
@@ -475,6 +509,10 @@ var CoordinatorService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "outstep.v1.CoordinatorService",
 	HandlerType: (*CoordinatorServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetControlVersion",
+			Handler:    _CoordinatorService_GetControlVersion_Handler,
+		},
 		{
 			MethodName: "ControlRun",
 			Handler:    _CoordinatorService_ControlRun_Handler,
