@@ -112,7 +112,9 @@ type WorkerMessage struct {
 	// saved. An unfinished one still gets its report.
 	DiscardedCallIds []uint64 `protobuf:"varint,5,rep,packed,name=discarded_call_ids,json=discardedCallIds,proto3" json:"discarded_call_ids,omitempty"`
 	// Small records, which the server that terminates the session forwards to their shards.
-	Saves         []*SessionSave `protobuf:"bytes,6,rep,name=saves,proto3" json:"saves,omitempty"`
+	Saves []*SessionSave `protobuf:"bytes,6,rep,name=saves,proto3" json:"saves,omitempty"`
+	// A fault between the worker and a server, for the status of runs. Valid UTF-8 of at most 1 KiB.
+	Warning       string `protobuf:"bytes,7,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *WorkerMessage) GetSaves() []*SessionSave {
 		return x.Saves
 	}
 	return nil
+}
+
+func (x *WorkerMessage) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type SessionSave struct {
@@ -947,14 +956,15 @@ var File_outstep_v1_work_proto protoreflect.FileDescriptor
 const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/work.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x92\x02\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xac\x02\n" +
 	"\rWorkerMessage\x12<\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x18.outstep.v1.AnnouncementR\fannouncement\x120\n" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
 	"\abarrier\x18\x03 \x01(\x04R\abarrier\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12,\n" +
 	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\x12-\n" +
-	"\x05saves\x18\x06 \x03(\v2\x17.outstep.v1.SessionSaveR\x05saves\"P\n" +
+	"\x05saves\x18\x06 \x03(\v2\x17.outstep.v1.SessionSaveR\x05saves\x12\x18\n" +
+	"\awarning\x18\a \x01(\tR\awarning\"P\n" +
 	"\vSessionSave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.outstep.v1.SaveRequestR\arequest\"\xe9\x03\n" +
