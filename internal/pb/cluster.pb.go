@@ -717,6 +717,10 @@ type ServerReport struct {
 	CorruptShards map[int32]string `protobuf:"bytes,8,rep,name=corrupt_shards,json=corruptShards,proto3" json:"corrupt_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The number of times that it has found corruption since it started.
 	CorruptionCount uint64 `protobuf:"varint,9,opt,name=corruption_count,json=corruptionCount,proto3" json:"corruption_count,omitempty"`
+	// The shards whose replica does not vote or has not caught up. Ascending.
+	UnreadyShards []int32 `protobuf:"varint,10,rep,packed,name=unready_shards,json=unreadyShards,proto3" json:"unready_shards,omitempty"`
+	// For each replica that waits for data that other servers may hold, the cause and the remedies, by shard.
+	WaitReasons map[int32]string `protobuf:"bytes,11,rep,name=wait_reasons,json=waitReasons,proto3" json:"wait_reasons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The longest duration of its recent and unfinished file operations, rounded down.
 	DiskLatencyNanoseconds int64 `protobuf:"varint,20,opt,name=disk_latency_nanoseconds,json=diskLatencyNanoseconds,proto3" json:"disk_latency_nanoseconds,omitempty"`
 	// Its disk has stopped responding while those of most servers respond, so it counts as failed.
@@ -818,6 +822,20 @@ func (x *ServerReport) GetCorruptionCount() uint64 {
 	return 0
 }
 
+func (x *ServerReport) GetUnreadyShards() []int32 {
+	if x != nil {
+		return x.UnreadyShards
+	}
+	return nil
+}
+
+func (x *ServerReport) GetWaitReasons() map[int32]string {
+	if x != nil {
+		return x.WaitReasons
+	}
+	return nil
+}
+
 func (x *ServerReport) GetDiskLatencyNanoseconds() int64 {
 	if x != nil {
 		return x.DiskLatencyNanoseconds
@@ -884,7 +902,7 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
 	"\x05is_up\x18\x02 \x01(\bR\x04isUp\x125\n" +
 	"\bdowntime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bdowntime\x120\n" +
-	"\x06report\x18\x04 \x01(\v2\x18.outstep.v1.ServerReportR\x06report\"\x84\x05\n" +
+	"\x06report\x18\x04 \x01(\v2\x18.outstep.v1.ServerReportR\x06report\"\xb9\x06\n" +
 	"\fServerReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x19\n" +
@@ -894,7 +912,10 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x11max_replica_count\x18\x06 \x01(\x05R\x0fmaxReplicaCount\x12O\n" +
 	"\rreplica_bytes\x18\a \x03(\v2*.outstep.v1.ServerReport.ReplicaBytesEntryR\freplicaBytes\x12R\n" +
 	"\x0ecorrupt_shards\x18\b \x03(\v2+.outstep.v1.ServerReport.CorruptShardsEntryR\rcorruptShards\x12)\n" +
-	"\x10corruption_count\x18\t \x01(\x04R\x0fcorruptionCount\x128\n" +
+	"\x10corruption_count\x18\t \x01(\x04R\x0fcorruptionCount\x12%\n" +
+	"\x0eunready_shards\x18\n" +
+	" \x03(\x05R\runreadyShards\x12L\n" +
+	"\fwait_reasons\x18\v \x03(\v2).outstep.v1.ServerReport.WaitReasonsEntryR\vwaitReasons\x128\n" +
 	"\x18disk_latency_nanoseconds\x18\x14 \x01(\x03R\x16diskLatencyNanoseconds\x12 \n" +
 	"\fis_disk_hung\x18\x15 \x01(\bR\n" +
 	"isDiskHung\x1a?\n" +
@@ -902,6 +923,9 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
 	"\x12CorruptShardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
+	"\x10WaitReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*b\n" +
 	"\vServerState\x12\x17\n" +
@@ -922,7 +946,7 @@ func file_outstep_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_outstep_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_outstep_v1_cluster_proto_goTypes = []any{
 	(ServerState)(0),            // 0: outstep.v1.ServerState
 	(*ClusterLayout)(nil),       // 1: outstep.v1.ClusterLayout
@@ -937,7 +961,8 @@ var file_outstep_v1_cluster_proto_goTypes = []any{
 	(*ServerReport)(nil),        // 10: outstep.v1.ServerReport
 	nil,                         // 11: outstep.v1.ServerReport.ReplicaBytesEntry
 	nil,                         // 12: outstep.v1.ServerReport.CorruptShardsEntry
-	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
+	nil,                         // 13: outstep.v1.ServerReport.WaitReasonsEntry
+	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
 }
 var file_outstep_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: outstep.v1.ClusterMap.initial_layout:type_name -> outstep.v1.ClusterLayout
@@ -947,16 +972,17 @@ var file_outstep_v1_cluster_proto_depIdxs = []int32{
 	3,  // 4: outstep.v1.MembershipChange.added_servers:type_name -> outstep.v1.Server
 	2,  // 5: outstep.v1.ClusterHealth.map:type_name -> outstep.v1.ClusterMap
 	9,  // 6: outstep.v1.ClusterHealth.servers:type_name -> outstep.v1.ServerHealth
-	13, // 7: outstep.v1.ClusterHealth.heal_delay:type_name -> google.protobuf.Duration
-	13, // 8: outstep.v1.ServerHealth.downtime:type_name -> google.protobuf.Duration
+	14, // 7: outstep.v1.ClusterHealth.heal_delay:type_name -> google.protobuf.Duration
+	14, // 8: outstep.v1.ServerHealth.downtime:type_name -> google.protobuf.Duration
 	10, // 9: outstep.v1.ServerHealth.report:type_name -> outstep.v1.ServerReport
 	11, // 10: outstep.v1.ServerReport.replica_bytes:type_name -> outstep.v1.ServerReport.ReplicaBytesEntry
 	12, // 11: outstep.v1.ServerReport.corrupt_shards:type_name -> outstep.v1.ServerReport.CorruptShardsEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 12: outstep.v1.ServerReport.wait_reasons:type_name -> outstep.v1.ServerReport.WaitReasonsEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_cluster_proto_init() }
@@ -970,7 +996,7 @@ func file_outstep_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_cluster_proto_rawDesc), len(file_outstep_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

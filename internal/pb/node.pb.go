@@ -114,7 +114,9 @@ type NodeReport struct {
 	// Present while a server of an older cluster is contacting the sender directly.
 	OlderCluster *OlderCluster `protobuf:"bytes,13,opt,name=older_cluster,json=olderCluster,proto3" json:"older_cluster,omitempty"`
 	// A replica of the sender stores a run. Set only while the sender knows of an older cluster.
-	HoldsRun      bool `protobuf:"varint,14,opt,name=holds_run,json=holdsRun,proto3" json:"holds_run,omitempty"`
+	HoldsRun bool `protobuf:"varint,14,opt,name=holds_run,json=holdsRun,proto3" json:"holds_run,omitempty"`
+	// The running nodes outside the map that have told the sender that they hold no data of this cluster. Ascending.
+	OutsiderIds   []uint64 `protobuf:"varint,15,rep,packed,name=outsider_ids,json=outsiderIds,proto3" json:"outsider_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *NodeReport) GetHoldsRun() bool {
 		return x.HoldsRun
 	}
 	return false
+}
+
+func (x *NodeReport) GetOutsiderIds() []uint64 {
+	if x != nil {
+		return x.OutsiderIds
+	}
+	return nil
 }
 
 // OlderCluster describes a cluster that had the founders of this one as its servers.
@@ -390,7 +399,7 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
-	"\x05shard\x18\x05 \x01(\x05R\x05shardJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x80\x05\n" +
+	"\x05shard\x18\x05 \x01(\x05R\x05shardJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xa3\x05\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
 	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +
@@ -404,7 +413,8 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"is_founder\x18\f \x01(\bR\tisFounder\x12=\n" +
 	"\rolder_cluster\x18\r \x01(\v2\x18.outstep.v1.OlderClusterR\folderCluster\x12\x1b\n" +
-	"\tholds_run\x18\x0e \x01(\bR\bholdsRun\x1aQ\n" +
+	"\tholds_run\x18\x0e \x01(\bR\bholdsRun\x12!\n" +
+	"\foutsider_ids\x18\x0f \x03(\x04R\voutsiderIds\x1aQ\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.ShardRouteR\x05value:\x028\x01\x1a<\n" +

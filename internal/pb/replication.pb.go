@@ -623,7 +623,10 @@ type ReplicaStatus struct {
 	// The sender has corrupt data that is not repaired yet.
 	IsDamaged bool `protobuf:"varint,40,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// The replica count is being reduced, and the sender has since verified all of its files.
-	IsVerified    bool `protobuf:"varint,41,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	IsVerified bool `protobuf:"varint,41,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	// The last entry in the sender's record store, if the sender's log cannot continue from it. Otherwise both are 0.
+	UnloggedTerm  uint64 `protobuf:"varint,42,opt,name=unlogged_term,json=unloggedTerm,proto3" json:"unlogged_term,omitempty"`
+	UnloggedIndex uint64 `protobuf:"varint,43,opt,name=unlogged_index,json=unloggedIndex,proto3" json:"unlogged_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +862,20 @@ func (x *ReplicaStatus) GetIsVerified() bool {
 		return x.IsVerified
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetUnloggedTerm() uint64 {
+	if x != nil {
+		return x.UnloggedTerm
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetUnloggedIndex() uint64 {
+	if x != nil {
+		return x.UnloggedIndex
+	}
+	return 0
 }
 
 // ReplicaState is stored atomically with every change to a replica's log.
@@ -1143,6 +1160,8 @@ type LogMetadata struct {
 	History *LogHistory `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
 	// The serial of the latest frame, this one included, that changed the history. 0 before data directory 4.
 	HistorySerial uint64 `protobuf:"varint,3,opt,name=history_serial,json=historySerial,proto3" json:"history_serial,omitempty"`
+	// The log's END file was created before this frame. False before data directory 5.
+	HasEndFile    bool `protobuf:"varint,4,opt,name=has_end_file,json=hasEndFile,proto3" json:"has_end_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,6 +1215,13 @@ func (x *LogMetadata) GetHistorySerial() uint64 {
 		return x.HistorySerial
 	}
 	return 0
+}
+
+func (x *LogMetadata) GetHasEndFile() bool {
+	if x != nil {
+		return x.HasEndFile
+	}
+	return false
 }
 
 type CheckpointRequest struct {
@@ -1521,7 +1547,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x91\b\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xdd\b\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1559,7 +1585,9 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18( \x01(\bR\tisDamaged\x12\x1f\n" +
 	"\vis_verified\x18) \x01(\bR\n" +
-	"isVerified\"\xc7\x03\n" +
+	"isVerified\x12#\n" +
+	"\runlogged_term\x18* \x01(\x04R\funloggedTerm\x12%\n" +
+	"\x0eunlogged_index\x18+ \x01(\x04R\runloggedIndex\"\xc7\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1586,11 +1614,13 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12#\n" +
 	"\rfirst_indexes\x18\x02 \x03(\x04R\ffirstIndexes\x12F\n" +
 	"\x0econfigurations\x18\x03 \x03(\v2\x1e.outstep.v1.ShardConfigurationR\x0econfigurations\x12.\n" +
-	"\x06epochs\x18\x04 \x03(\v2\x16.outstep.v1.ShardEpochR\x06epochs\"\x96\x01\n" +
+	"\x06epochs\x18\x04 \x03(\v2\x16.outstep.v1.ShardEpochR\x06epochs\"\xb8\x01\n" +
 	"\vLogMetadata\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.outstep.v1.ReplicaStateR\x05state\x120\n" +
 	"\ahistory\x18\x02 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\x12%\n" +
-	"\x0ehistory_serial\x18\x03 \x01(\x04R\rhistorySerial\"\xb7\x01\n" +
+	"\x0ehistory_serial\x18\x03 \x01(\x04R\rhistorySerial\x12 \n" +
+	"\fhas_end_file\x18\x04 \x01(\bR\n" +
+	"hasEndFile\"\xb7\x01\n" +
 	"\x11CheckpointRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12#\n" +
 	"\rrate_exponent\x18\x05 \x01(\rR\frateExponent\x12\x1d\n" +
