@@ -42,12 +42,25 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Submission"}
         default: *error
+  /v1/runs/{run}/control-version:
+    get:
+      summary: Get the version on which a control request can be conditional, even if no run has this id
+      parameters: [*run]
+      responses:
+        "200":
+          description: The version, which changes with each control request and each failover
+          content:
+            application/json:
+              schema: {type: object, properties: {control_version: {type: string}}}
+        default: *error
   /v1/runs/{run}/pause:
     post:
       summary: Start no more calls
       parameters:
         - *run
         - *uid
+        - &control_version {$ref: "#/components/parameters/control_version"}
+        - &request_id {$ref: "#/components/parameters/request_id"}
         - name: at_step
           in: query
           description: Pause once every agent is at this step, and let none pass it. "none" withdraws that.
@@ -60,11 +73,11 @@ paths:
               schema: {type: object}
         default: *error
   /v1/runs/{run}/resume:
-    post: {summary: Continue a paused run, parameters: [*run, *uid], responses: *empty}
+    post: {summary: Continue a paused run, parameters: [*run, *uid, *control_version, *request_id], responses: *empty}
   /v1/runs/{run}/cancel:
-    post: {summary: End a run and keep its records, parameters: [*run, *uid], responses: *empty}
+    post: {summary: End a run and keep its records, parameters: [*run, *uid, *control_version, *request_id], responses: *empty}
   /v1/runs/{run}/delete:
-    post: {summary: Remove a run and its records, parameters: [*run, *uid], responses: *empty}
+    post: {summary: Remove a run and its records, parameters: [*run, *uid, *control_version, *request_id], responses: *empty}
   /v1/runs/{run}/rewind:
     post:
       summary: Return an inconsistent run to a step on which its shards agree
@@ -72,6 +85,8 @@ paths:
       parameters:
         - *run
         - *uid
+        - *control_version
+        - *request_id
         - name: dry_run
           in: query
           required: true
@@ -98,6 +113,8 @@ paths:
       description: If the Prefer header is "processing", the server sends status 102 every second until it answers.
       parameters:
         - *run
+        - *control_version
+        - *request_id
         - name: restore_id
           in: query
           description: A random unsigned 64-bit number. A repeated request with the same one succeeds although the run exists.
@@ -404,6 +421,8 @@ components:
     id: {name: id, in: path, required: true, description: The percent-encoded agent id., schema: {type: string}}
     t: {name: t, in: path, required: true, description: The step., schema: {type: integer}}
     uid: {name: uid, in: query, description: Answer 404 unless the run has this uid., schema: {type: string}}
+    control_version: {name: control_version, in: query, description: Answer 409 unless this is the current control version., schema: {type: string}}
+    request_id: {name: request_id, in: query, description: A random unsigned 64-bit number. Requests with the same one take effect once., schema: {type: string}}
     by: {name: by, in: query, description: Read id as the agent's index in id order., schema: {enum: [index]}}
     wait: {name: wait, in: query, description: "How long to wait for the step to be saved, from 0s to 1h.", schema: {type: string, default: 0s}}
   responses:
@@ -422,7 +441,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_argument, unauthenticated, forbidden, not_found, method_not_allowed, not_saved_yet, invalid_state, unavailable]
+          enum: [invalid_argument, unauthenticated, forbidden, not_found, method_not_allowed, not_saved_yet, invalid_state, version_conflict, unavailable]
         message: {type: string}
     Record:
       type: object

@@ -88,15 +88,16 @@ type SubmitRequest struct {
 	AllowModelChange bool     `protobuf:"varint,3,opt,name=allow_model_change,json=allowModelChange,proto3" json:"allow_model_change,omitempty"`
 	// The scenario keys that the user named on the command line. A resubmission
 	// removes a limit only if its key, or a section that contains it, is listed.
-	ExplicitKeys []string          `protobuf:"bytes,5,rep,name=explicit_keys,json=explicitKeys,proto3" json:"explicit_keys,omitempty"`
-	Condition    *ControlCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
+	ExplicitKeys []string `protobuf:"bytes,5,rep,name=explicit_keys,json=explicitKeys,proto3" json:"explicit_keys,omitempty"`
 	// Over the whole stream: spec.agent_count agents in id order.
 	Agents []*InitialAgent `protobuf:"bytes,4,rep,name=agents,proto3" json:"agents,omitempty"`
 	// After the last agent, the undelivered messages of a fork's origin, by recipient and then in the order of an inbox.
 	// Of each key, only recipient and step are read.
 	CarriedMessages []*Message `protobuf:"bytes,6,rep,name=carried_messages,json=carriedMessages,proto3" json:"carried_messages,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In any message. The last one counts.
+	Condition     *ControlCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -157,13 +158,6 @@ func (x *SubmitRequest) GetExplicitKeys() []string {
 	return nil
 }
 
-func (x *SubmitRequest) GetCondition() *ControlCondition {
-	if x != nil {
-		return x.Condition
-	}
-	return nil
-}
-
 func (x *SubmitRequest) GetAgents() []*InitialAgent {
 	if x != nil {
 		return x.Agents
@@ -174,6 +168,13 @@ func (x *SubmitRequest) GetAgents() []*InitialAgent {
 func (x *SubmitRequest) GetCarriedMessages() []*Message {
 	if x != nil {
 		return x.CarriedMessages
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetCondition() *ControlCondition {
+	if x != nil {
+		return x.Condition
 	}
 	return nil
 }
@@ -1641,10 +1642,10 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
 	"\x12allow_model_change\x18\x03 \x01(\bR\x10allowModelChange\x12#\n" +
-	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x12:\n" +
-	"\tcondition\x18\a \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\x120\n" +
+	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x120\n" +
 	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\x12>\n" +
-	"\x10carried_messages\x18\x06 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\"\x9c\x02\n" +
+	"\x10carried_messages\x18\x06 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\x12:\n" +
+	"\tcondition\x18\a \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\"\x9c\x02\n" +
 	"\fInitialAgent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\f\n" +
 	"\x01x\x18\x02 \x01(\x05R\x01x\x12\f\n" +
@@ -1820,21 +1821,21 @@ var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(*WorkerPresence)(nil),           // 21: outstep.v1.WorkerPresence
 	nil,                              // 22: outstep.v1.SettleRerunRequest.UsageEntry
 	(*RunSpec)(nil),                  // 23: outstep.v1.RunSpec
-	(*ControlCondition)(nil),         // 24: outstep.v1.ControlCondition
-	(*Message)(nil),                  // 25: outstep.v1.Message
+	(*Message)(nil),                  // 24: outstep.v1.Message
+	(*ControlCondition)(nil),         // 25: outstep.v1.ControlCondition
 	(*Run)(nil),                      // 26: outstep.v1.Run
 	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
 	23, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
-	24, // 1: outstep.v1.SubmitRequest.condition:type_name -> outstep.v1.ControlCondition
-	2,  // 2: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
-	25, // 3: outstep.v1.SubmitRequest.carried_messages:type_name -> outstep.v1.Message
+	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
+	24, // 2: outstep.v1.SubmitRequest.carried_messages:type_name -> outstep.v1.Message
+	25, // 3: outstep.v1.SubmitRequest.condition:type_name -> outstep.v1.ControlCondition
 	26, // 4: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
 	22, // 5: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
 	0,  // 6: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
-	24, // 7: outstep.v1.ControlRunRequest.condition:type_name -> outstep.v1.ControlCondition
-	24, // 8: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
+	25, // 7: outstep.v1.ControlRunRequest.condition:type_name -> outstep.v1.ControlCondition
+	25, // 8: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
 	14, // 9: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
 	27, // 10: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
 	15, // 11: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus

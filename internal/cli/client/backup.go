@@ -34,6 +34,6 @@ func (client *Client) GetBackup(ctx context.Context, run api.RunReference, save 
 func (client *Client) RestoreRun(ctx context.Context, id string, write func(io.Writer) error) (*api.Submission, error) {
 	return requestJSON[api.Submission](ctx, client, request{
 		method: http.MethodPut, writeBody: write, maxRestartCount: maxTransferRestartCount,
-		path: buildRunPath(api.RunReference{ID: id}, "/backup", "restore_id", rand.Uint64()),
+		path: buildRunPath(api.RunReference{ID: id}, "/backup", "restore_id", rand.Uint64()), control: newControl(id),
 	})
 }

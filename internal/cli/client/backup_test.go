@@ -24,6 +24,9 @@ type slowRestorer struct {
 }
 
 func (restorer *slowRestorer) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodGet { // for the control version
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+	}
 	ctx := request.Context()
 	restorer.restoreIDs = append(restorer.restoreIDs, request.URL.Query().Get("restore_id"))
 	for range 600 {

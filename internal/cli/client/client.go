@@ -113,6 +113,8 @@ type request struct {
 	hasAdvanced bool
 	// maxRestartCount, unless 0, bounds those restarts, for a request whose attempts cannot build on each other.
 	maxRestartCount int
+	// control is set for a request that changes a run.
+	control *control
 }
 
 // permanentError is a failure that another attempt cannot avoid.
@@ -130,11 +132,12 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 	}
 	for remaining, restartCount := listRemaining(), 0; ; {
 		server := remaining[0]
-		err := client.sendAttempt(ctx, server, request, inactivityTimeout)
+		err := client.sendConditionalAttempt(ctx, server, request, inactivityTimeout)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
-		if refusal, ok := errors.AsType[*api.Error](err); err == nil || ok && refusal.Code != api.CodeUnavailable {
+		refusal, isRefusal := errors.AsType[*api.Error](err)
+		if err == nil || isRefusal && refusal.Code != api.CodeUnavailable && refusal.Code != api.CodeVersionConflict {
 			client.lastServer.Store(&server)
 			return err
 		}

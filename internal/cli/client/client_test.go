@@ -53,7 +53,7 @@ func TestRequestsFailOverAndThenStayOnTheServerThatAnswered(t *testing.T) {
 }
 
 func TestARefusalIsFinal(t *testing.T) {
-	client := newTestClient(t, newRefusingHandler(api.CodeNotFound, new(atomic.Int64)), serveStatus)
+	client := newTestClient(t, addControlVersion(newRefusingHandler(api.CodeNotFound, new(atomic.Int64))), serveStatus)
 	_, err := client.GetRun(t.Context(), testRun)
 	require.True(t, HasCode(err, api.CodeNotFound))
 	require.Error(t, client.ControlRun(t.Context(), testRun, "delete"))

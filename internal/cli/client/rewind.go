@@ -11,5 +11,6 @@ import (
 // If the response to a rewind is lost, the repeated request finds the run consistent.
 func (client *Client) RewindRun(ctx context.Context, run api.RunReference, dryRun bool) (*api.Rewind, error) {
 	path := buildRunPath(run, "/rewind", "dry_run", dryRun)
-	return requestJSON[api.Rewind](ctx, client, request{method: http.MethodPost, path: path})
+	return requestJSON[api.Rewind](ctx, client,
+		request{method: http.MethodPost, path: path, control: newControl(run.ID)})
 }

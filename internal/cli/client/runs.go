@@ -55,7 +55,8 @@ func (client *Client) ExplainAgent(
 
 // ControlRun applies the action "pause", "resume", "cancel" or "delete".
 func (client *Client) ControlRun(ctx context.Context, run api.RunReference, action string) error {
-	_, err := requestJSON[struct{}](ctx, client, request{method: http.MethodPost, path: buildRunPath(run, "/"+action)})
+	_, err := requestJSON[struct{}](ctx, client,
+		request{method: http.MethodPost, path: buildRunPath(run, "/"+action), control: newControl(run.ID)})
 	if action == "delete" && run.UID != "" && HasCode(err, api.CodeNotFound) {
 		return nil // the response to an earlier attempt was lost
 	}

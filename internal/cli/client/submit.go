@@ -34,9 +34,14 @@ func (client *Client) SubmitRunWithMessages(
 	ctx context.Context, id string, spec *pb.RunSpec, agents []world.Agent, scanMessages MessageScan,
 	allowModelChange bool, explicitKeys ...string,
 ) (*api.Submission, error) {
+	control := newControl(id)
+	control.writeCondition = func(body io.Writer, condition *pb.ControlCondition) error {
+		_, err := protodelim.MarshalTo(body, &pb.SubmitRequest{Condition: condition})
+		return err
+	}
 	return requestJSON[api.Submission](ctx, client, request{
 		method: http.MethodPut, path: buildRunPath(api.RunReference{ID: id}, ""),
-		maxRestartCount: maxTransferRestartCount,
+		maxRestartCount: maxTransferRestartCount, control: control,
 		writeBody: func(body io.Writer) error {
 			header := &pb.SubmitRequest{Spec: spec, AllowModelChange: allowModelChange, ExplicitKeys: explicitKeys}
 			return writeSubmission(body, header, agents, scanMessages)

@@ -73,6 +73,8 @@ const (
 	WrongState
 	// Unavailable ends by itself, so the request should be repeated.
 	Unavailable
+	// VersionConflict means that the request's control version is no longer current.
+	VersionConflict
 )
 
 // Refusal is the error of a request that was not carried out.
@@ -107,6 +109,17 @@ func CheckTransition(entry *pb.Run, target pb.RunState) (isChange bool, err erro
 		return false, NewRefusal(WrongState, "run %q is already completed", entry.GetName())
 	}
 	return entry.IsActive(), nil
+}
+
+// maxRequestIDCount is the number of latest control requests of a run whose repetitions are recognized.
+const maxRequestIDCount = 128
+
+// AddRequestID records, in a copy of an entry, that the request with condition has taken effect.
+func AddRequestID(entry *pb.Run, condition *pb.ControlCondition) {
+	if id := condition.GetRequestId(); id != 0 {
+		excess := max(0, len(entry.ControlRequestIds)+1-maxRequestIDCount)
+		entry.ControlRequestIds = append(entry.ControlRequestIds[excess:], id)
+	}
 }
 
 // ExtendRun raises the last step of a copy of an entry that is not canceled.

@@ -77,6 +77,7 @@ type Core struct {
 	regionPolicy RegionPolicy
 
 	requestState
+	controlState
 	rosterState
 	sessionState
 	barrierState
@@ -92,6 +93,7 @@ func New(config Config) *Core {
 		valueBudgets: newValueBudgets(config.PathPolicy), pathPolicy: config.PathPolicy,
 		standbyStepCount: cmp.Or(config.StandbyStepCount, defaultStandbyStepCount),
 		requestState:     requestState{operations: map[OperationID]*operation{}},
+		controlState:     controlState{initialVersion: config.Seed, admittedCounts: map[string]uint64{}},
 		rosterState:      newRosterState(config.Roster),
 		sessionState:     newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}
@@ -173,7 +175,7 @@ func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 	core.output.Cancels = core.addressCalls(decisions.Cancels)
 	for _, pause := range decisions.Pauses {
 		if run := core.runs[pause.Run]; run != nil {
-			core.pauseRun(pause.Run, run.formatPauseReason(pause), pause.Response, ignoreResult)
+			core.pauseRun(run, run.formatPauseReason(pause), pause.Response)
 		}
 	}
 	for _, save := range decisions.IdleSaves {

@@ -21,7 +21,7 @@ func (event DisksMeasured) applyTo(core *Core) {
 	core.dispatcher.ObserveReadDelay(core.now, readDelay+event.QueueDelay)
 	if reason := findDiskShortage(event.Routing, event.Statuses); reason != "" {
 		for _, uid := range core.listActiveUIDs() {
-			core.pauseRun(uid, reason, nil, ignoreResult)
+			core.pauseRun(core.runs[uid], reason, nil)
 		}
 	}
 }

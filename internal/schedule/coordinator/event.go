@@ -70,34 +70,42 @@ type (
 	PutRequested struct {
 		Request RequestID
 		Entry   *pb.Run
+		// Condition applies only if Entry becomes visible. In every event it may be nil.
+		Condition *pb.ControlCondition
 	}
 	// SubmissionEnded removes the run if it is still staging.
 	SubmissionEnded struct{ Run world.RunUID }
 	// UpdateRequested saves the settings that Edit leaves in a copy of the entry, unless it fails.
-	// Edit may call catalog.ExtendRun.
+	// Edit may call catalog.ExtendRun. Only an update with a Condition is ordered as a control request.
 	UpdateRequested struct {
-		Request RequestID
-		Run     world.RunUID
-		Edit    func(entry *pb.Run) error
+		Request   RequestID
+		Run       world.RunUID
+		Edit      func(entry *pb.Run) error
+		Condition *pb.ControlCondition
 	}
 	// StateRequested pauses, resumes, cancels or deletes a run.
 	StateRequested struct {
-		Request RequestID
-		Run     world.RunUID
-		State   pb.RunState
+		Request   RequestID
+		Run       world.RunUID
+		State     pb.RunState
+		Condition *pb.ControlCondition
 	}
 	// PauseStepRequested sets the step at which every agent stops. A Step of 0 withdraws it.
 	PauseStepRequested struct {
-		Request RequestID
-		Run     world.RunUID
-		Step    world.Step
+		Request   RequestID
+		Run       world.RunUID
+		Step      world.Step
+		Condition *pb.ControlCondition
 	}
 	// RewindRequested repairs a run whose shards disagree.
 	RewindRequested struct {
-		Request RequestID
-		Run     world.RunUID
-		DryRun  bool
+		Request   RequestID
+		Run       world.RunUID
+		DryRun    bool
+		Condition *pb.ControlCondition
 	}
+	// RequestAbandoned discards a control request that has not taken effect yet.
+	RequestAbandoned struct{ Request RequestID }
 )
 
 // DisksMeasured carries the status of each node that answered.

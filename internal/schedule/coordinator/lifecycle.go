@@ -67,14 +67,21 @@ func (core *Core) needsTransition(uid world.RunUID, state pb.RunState, onDone fu
 }
 
 func (event StateRequested) applyTo(core *Core) {
-	sendReply := func(err error) { core.sendReply(Reply{Request: event.Request, Err: err}) }
-	switch event.State {
-	case pb.RunState_RUN_STATE_PAUSED:
-		core.pauseRun(event.Run, requestedPauseReason, nil, sendReply)
-	case pb.RunState_RUN_STATE_RUNNING:
-		core.resumeRun(event.Run, sendReply)
+	request := &controlRequest{event.Request, event.Run, pauseControl, event.Condition}
+	if event.State == pb.RunState_RUN_STATE_CANCELED || event.State == pb.RunState_RUN_STATE_DELETING {
+		request.kind = endControl
+	}
+	if !core.admitControl(request) {
+		return
+	}
+	onDone := func(err error) { core.finishControl(request, Reply{Err: err}) }
+	switch run := core.runs[event.Run]; {
+	case event.State != pb.RunState_RUN_STATE_RUNNING:
+		core.stopRun(request, event.State, run.countPendingStop(onDone))
+	case run != nil && run.pendingStopCount > 0: // That stop was decided first, so it must not be saved last.
+		core.afterBarrier(func() { core.resumeRun(request, onDone) })
 	default:
-		core.endRun(event.Run, event.State, sendReply)
+		core.resumeRun(request, onDone)
 	}
 }
 
@@ -98,17 +105,38 @@ func (core *Core) afterCallsStop(uid world.RunUID, state pb.RunState, onDone fun
 	})
 }
 
-// pauseRun does not change the reason of a run that is already paused.
-func (core *Core) pauseRun(uid world.RunUID, reason string, rejectedResponse []byte, onDone func(error)) {
-	core.afterCallsStop(uid, pb.RunState_RUN_STATE_PAUSED, onDone, func() {
-		core.savePause(uid, reason, rejectedResponse)
+// countPendingStop increments pendingStopCount until its result, which wraps onDone, is called. run may be nil.
+func (run *activeRun) countPendingStop(onDone func(error)) func(error) {
+	if run == nil {
+		return onDone
+	}
+	run.pendingStopCount++
+	return func(err error) {
+		run.pendingStopCount--
+		onDone(err)
+	}
+}
+
+// pauseRun saves a pause that no client has requested. It does not change the reason of a run that is already paused.
+// If the model settings change before the barrier ends, the run continues, and pauses only if the cause recurs.
+func (core *Core) pauseRun(run *activeRun, reason string, rejectedResponse []byte) {
+	model := run.description.GetSpec().GetModel()
+	onDone := run.countPendingStop(ignoreResult)
+	core.afterCallsStop(run.uid, pb.RunState_RUN_STATE_PAUSED, onDone, func() {
 		onDone(nil)
+		if proto.Equal(model, core.catalog.Get(run.uid).GetSpec().GetModel()) {
+			core.savePause(run.uid, reason, rejectedResponse)
+			return
+		}
+		core.addHold(run, 1) // The dispatcher gets the settings only once they are saved.
+		core.afterCommands(func() { core.addHold(run, -1) })
 	})
 }
 
-func (core *Core) resumeRun(uid world.RunUID, onDone func(error)) {
+func (core *Core) resumeRun(request *controlRequest, onDone func(error)) {
+	uid := request.uid
 	core.afterHistoryCheck(uid, func(found *Inconsistency) {
-		if !core.needsTransition(uid, pb.RunState_RUN_STATE_RUNNING, onDone) {
+		if !core.continueControl(request) || !core.needsTransition(uid, pb.RunState_RUN_STATE_RUNNING, onDone) {
 			return
 		}
 		run := core.runs[uid]
@@ -128,7 +156,10 @@ func (core *Core) resumeRun(uid world.RunUID, onDone func(error)) {
 		}
 		// Calls wait for the commit, since readers see the run paused until then.
 		core.addHold(run, 1)
-		core.saveState(uid, pb.RunState_RUN_STATE_RUNNING, "", nil)
+		core.editEntry(uid, func(entry *pb.Run) {
+			entry.State, entry.Reason, entry.RejectedResponse = pb.RunState_RUN_STATE_RUNNING, "", nil
+			catalog.AddRequestID(entry, request.condition) // Atomically, or a repetition could pass the pause step.
+		})
 		core.afterCommands(func() { core.addHold(run, -1) })
 		onDone(nil)
 	})
@@ -142,15 +173,22 @@ func (core *Core) saveEnd(uid world.RunUID, state pb.RunState) {
 	}
 }
 
-// endRun moves a run to the canceled or deleting state, and aborts its calls.
-func (core *Core) endRun(uid world.RunUID, state pb.RunState, onDone func(error)) {
+// stopRun pauses, cancels or deletes a run. The last two abort its calls.
+func (core *Core) stopRun(request *controlRequest, state pb.RunState, onDone func(error)) {
+	uid := request.uid
 	core.afterCallsStop(uid, state, onDone, func() {
-		core.saveEnd(uid, state)
-		if state == pb.RunState_RUN_STATE_DELETING {
+		switch {
+		case !core.continueControl(request):
+		case state == pb.RunState_RUN_STATE_PAUSED:
+			core.savePause(uid, requestedPauseReason, nil)
+		case state == pb.RunState_RUN_STATE_CANCELED:
+			core.saveEnd(uid, state)
+		default:
+			core.saveEnd(uid, state)
 			core.dropRun(uid, func() { onDone(nil) })
-		} else {
-			onDone(nil)
+			return
 		}
+		onDone(nil)
 	})
 }
 

@@ -20,9 +20,14 @@ func (run *activeRun) getFinalStep() world.Step {
 }
 
 func (event PauseStepRequested) applyTo(core *Core) {
+	request := &controlRequest{event.Request, event.Run, pauseStepControl, event.Condition}
+	if !core.admitControl(request) {
+		return
+	}
 	core.afterLoad(event.Run, func() {
-		err := core.setPauseStep(event.Run, event.Step)
-		core.sendReply(Reply{Request: event.Request, Err: err})
+		if core.continueControl(request) {
+			core.finishControl(request, Reply{Err: core.setPauseStep(event.Run, event.Step)})
+		}
 	})
 }
 

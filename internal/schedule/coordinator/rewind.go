@@ -86,7 +86,17 @@ func (core *Core) auditCompletedRun(uid world.RunUID, onDone func()) {
 }
 
 func (event RewindRequested) applyTo(core *Core) {
+	request := &controlRequest{event.Request, event.Run, rewindControl, event.Condition}
+	sendReply := func(reply Reply) { core.finishControl(request, reply) }
+	if event.DryRun {
+		sendReply = core.sendReply
+	} else if !core.admitControl(request) {
+		return
+	}
 	core.afterHistoryCheck(event.Run, func(found *Inconsistency) {
+		if !event.DryRun && !core.continueControl(request) {
+			return
+		}
 		reply, entry := Reply{Request: event.Request, Rewind: &pb.RewindResponse{}}, core.catalog.Get(event.Run)
 		_, reply.Err = catalog.CheckTransition(entry, pb.RunState_RUN_STATE_PAUSED)
 		switch {
@@ -101,16 +111,16 @@ func (event RewindRequested) applyTo(core *Core) {
 				DiscardedSteps: run.load.sumProgress().GetSavedSteps() - keptCount,
 			}
 			if !event.DryRun {
-				core.rewindRun(run, reply)
+				core.rewindRun(run, reply, sendReply)
 				return
 			}
 		}
-		core.sendReply(reply)
+		sendReply(reply)
 	})
 }
 
 // rewindRun needs no transaction: if it is interrupted, the next load checks the shards again.
-func (core *Core) rewindRun(run *activeRun, reply Reply) {
+func (core *Core) rewindRun(run *activeRun, reply Reply, sendReply func(Reply)) {
 	load, step := run.load, world.Step(reply.Rewind.GetStep())
 	core.logger.Warn("rewinding run", "run", run.description.GetName(), "step", step,
 		"discarded_steps", reply.Rewind.GetDiscardedSteps())
@@ -134,6 +144,6 @@ func (core *Core) rewindRun(run *activeRun, reply Reply) {
 		case phaseEnded:
 			reply.Err = catalog.NewRefusal(catalog.WrongState, "the run ended during the rewind")
 		}
-		core.sendReply(reply)
+		sendReply(reply)
 	})
 }

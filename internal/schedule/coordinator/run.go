@@ -29,6 +29,8 @@ type activeRun struct {
 	holdCount    int
 	isPaused     bool
 	lastSaveTime time.Duration
+	// pendingStopCount is the number of calls of pauseRun and stopRun that have not finished.
+	pendingStopCount int
 	// stepLimitCount is the number of calls of limitSteps that are in effect.
 	stepLimitCount int
 	// highestSentStep bounds the steps of all tasks so far. hasNoEarlierCalls is set if this coordinator has activated

@@ -14,6 +14,13 @@ import (
 func (event PutRequested) applyTo(core *Core) {
 	entry := proto.CloneOf(event.Entry)
 	existing := core.catalog.FindVisible(entry.GetName())
+	if existing == nil && entry.IsVisible() {
+		if err := core.advanceVersion(entry.GetName(), event.Condition); err != nil {
+			core.sendReply(Reply{Request: event.Request, Err: err})
+			return
+		}
+		catalog.AddRequestID(entry, event.Condition)
+	}
 	if existing == nil {
 		core.bindOrigin(entry)
 		core.putEntry(entry)
@@ -39,6 +46,16 @@ func (event SubmissionEnded) applyTo(core *Core) {
 // failover, the next Core adopts the calls in flight.
 
 func (event UpdateRequested) applyTo(core *Core) {
+	request := &controlRequest{event.Request, event.Run, settingsControl, event.Condition}
+	if event.Condition == nil {
+		core.updateRun(event, func() bool { return true }, core.sendReply)
+	} else if core.admitControl(request) {
+		core.updateRun(event, func() bool { return core.continueControl(request) },
+			func(reply Reply) { core.finishControl(request, reply) })
+	}
+}
+
+func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, sendReply func(Reply)) {
 	entry, err := proto.CloneOf(core.catalog.Get(event.Run)), catalog.ErrNotFound
 	if entry.IsVisible() {
 		err = event.Edit(entry)
@@ -47,16 +64,21 @@ func (event UpdateRequested) applyTo(core *Core) {
 	changedStep := findFirstChangedStep(previous.GetSpec().GetParamChanges(), entry.GetSpec().GetParamChanges())
 	needsClosedStep := err == nil && (changedStep > 0 || stopsPrediction(previous, entry))
 	if needsClosedStep && run != nil && run.load.phase < phaseLoaded {
-		core.afterLoad(event.Run, func() { event.applyTo(core) })
+		core.afterLoad(event.Run, func() {
+			if mayContinue() {
+				core.updateRun(event, mayContinue, sendReply)
+			}
+		})
 		return
 	}
 	if err == nil && changedStep > 0 {
 		err = core.checkOpenStep(event.Run, changedStep)
 	}
 	if err != nil {
-		core.sendReply(Reply{Request: event.Request, Err: err})
+		sendReply(Reply{Request: event.Request, Err: err})
 		return
 	}
+	catalog.AddRequestID(entry, event.Condition)
 	isHeld := core.holdForModelChange(entry)
 	onDescribed := func() {}
 	if changedStep > 0 && run != nil {
@@ -85,7 +107,7 @@ func (event UpdateRequested) applyTo(core *Core) {
 			onDescribed()
 		}
 	})
-	core.sendReply(Reply{Request: event.Request, Run: entry})
+	sendReply(Reply{Request: event.Request, Run: entry})
 }
 
 // holdForModelChange reports whether entry adds a ModelChange to an active run, and if so adds a hold.

@@ -82,6 +82,7 @@ func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer)
 // redactRun removes the credentials that the URLs of a run from the first release may hold.
 func redactRun(run *pb.Run) *pb.Run {
 	run = proto.CloneOf(run)
+	run.ControlRequestIds = nil
 	settings.RedactModel(run.GetSpec().GetModel())
 	return run
 }

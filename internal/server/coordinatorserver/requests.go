@@ -18,9 +18,10 @@ import (
 )
 
 var refusalCodes = map[catalog.RefusalKind]codes.Code{
-	catalog.NotFound:    codes.NotFound,
-	catalog.WrongState:  codes.FailedPrecondition,
-	catalog.Unavailable: codes.Unavailable,
+	catalog.NotFound:        codes.NotFound,
+	catalog.WrongState:      codes.FailedPrecondition,
+	catalog.Unavailable:     codes.Unavailable,
+	catalog.VersionConflict: codes.Aborted,
 }
 
 func convertRefusal(err error) error {
@@ -41,14 +42,17 @@ func (driver *driver) sendRequest(
 	}
 	id, replies := coordinator.RequestID(driver.lastID.Add(1)), make(chan coordinator.Reply, 1)
 	driver.postAction(func() {
-		driver.replies[id] = replies
-		driver.core.Handle(driver.now, buildEvent(id))
+		if ctx.Err() == nil {
+			driver.replies[id] = replies
+			driver.core.Handle(driver.now, buildEvent(id))
+		}
 	})
 	select {
 	case reply := <-replies:
 		return reply, convertRefusal(reply.Err)
 	case <-driver.ctx.Done():
 	case <-ctx.Done():
+		driver.postEvent(coordinator.RequestAbandoned{Request: id})
 	}
 	return coordinator.Reply{}, errNotCoordinator
 }
@@ -58,6 +62,15 @@ var requestedStates = map[pb.RunAction]pb.RunState{
 	pb.RunAction_RUN_ACTION_RESUME: pb.RunState_RUN_STATE_RUNNING,
 	pb.RunAction_RUN_ACTION_CANCEL: pb.RunState_RUN_STATE_CANCELED,
 	pb.RunAction_RUN_ACTION_DELETE: pb.RunState_RUN_STATE_DELETING,
+}
+
+// GetControlVersion returns the version on which a control request for a name can be conditional.
+func (service *Service) GetControlVersion(
+	ctx context.Context, request *pb.GetControlVersionRequest,
+) (*pb.ControlVersion, error) {
+	return inspectCore(ctx, service, func(core *coordinator.Core, _ time.Duration) (*pb.ControlVersion, error) {
+		return &pb.ControlVersion{Version: core.GetControlVersion(request.GetName())}, nil
+	})
 }
 
 // ControlRun pauses, resumes, cancels or deletes a run, or sets its pause step.
@@ -72,11 +85,12 @@ func (service *Service) ControlRun(ctx context.Context, request *pb.ControlRunRe
 		return nil, err
 	}
 	_, err = driver.sendRequest(ctx, func(id coordinator.RequestID) coordinator.Event {
-		uid := world.RunUID(request.GetRunUid())
+		uid, condition := world.RunUID(request.GetRunUid()), request.GetCondition()
 		if setsPauseStep {
-			return coordinator.PauseStepRequested{Request: id, Run: uid, Step: world.Step(request.GetPauseStep())}
+			step := world.Step(request.GetPauseStep())
+			return coordinator.PauseStepRequested{Request: id, Run: uid, Step: step, Condition: condition}
 		}
-		return coordinator.StateRequested{Request: id, Run: uid, State: state}
+		return coordinator.StateRequested{Request: id, Run: uid, State: state, Condition: condition}
 	})
 	return &emptypb.Empty{}, err
 }
@@ -89,7 +103,9 @@ func (service *Service) Rewind(ctx context.Context, request *pb.RewindRequest) (
 	}
 	uid := world.RunUID(request.GetRunUid())
 	reply, err := driver.sendRequest(ctx, func(id coordinator.RequestID) coordinator.Event {
-		return coordinator.RewindRequested{Request: id, Run: uid, DryRun: request.GetDryRun()}
+		return coordinator.RewindRequested{
+			Request: id, Run: uid, DryRun: request.GetDryRun(), Condition: request.GetCondition(),
+		}
 	})
 	return reply.Rewind, err
 }

@@ -51,18 +51,20 @@ func (service *Service) useCatalog(ctx context.Context, use func(context.Context
 // submissionCatalog implements submission.Catalog.
 type submissionCatalog struct{ *driver }
 
-func (catalog submissionCatalog) PutRun(ctx context.Context, entry *pb.Run) (*pb.Run, error) {
+func (catalog submissionCatalog) PutRun(
+	ctx context.Context, entry *pb.Run, condition *pb.ControlCondition,
+) (*pb.Run, error) {
 	reply, err := catalog.sendRequest(ctx, func(id coordinator.RequestID) coordinator.Event {
-		return coordinator.PutRequested{Request: id, Entry: entry}
+		return coordinator.PutRequested{Request: id, Entry: entry, Condition: condition}
 	})
 	return reply.Run, err
 }
 
 func (catalog submissionCatalog) UpdateRun(
-	ctx context.Context, uid world.RunUID, edit func(entry *pb.Run) error,
+	ctx context.Context, uid world.RunUID, condition *pb.ControlCondition, edit func(entry *pb.Run) error,
 ) (*pb.Run, error) {
 	reply, err := catalog.sendRequest(ctx, func(id coordinator.RequestID) coordinator.Event {
-		return coordinator.UpdateRequested{Request: id, Run: uid, Edit: edit}
+		return coordinator.UpdateRequested{Request: id, Run: uid, Edit: edit, Condition: condition}
 	})
 	return reply.Run, err
 }

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/transport"
 	"outstep/internal/server/backup"
 	"outstep/internal/storage/backupfile"
 )
@@ -27,11 +27,12 @@ func (handler *handler) serveBackup(writer http.ResponseWriter, request *http.Re
 
 func (handler *handler) serveRestore(writer http.ResponseWriter, request *http.Request) (err error) {
 	first := &pb.RestoreRequest{Name: request.PathValue("run")}
-	if text := request.URL.Query().Get("restore_id"); text != "" {
-		first.RestoreId, err = strconv.ParseUint(text, 10, 64)
-		if err != nil {
-			return newError(api.CodeInvalidArgument, "restore_id must be an unsigned 64-bit integer, got %.50q", text)
-		}
+	first.RestoreId, err = parseUnsignedParameter(request, "restore_id")
+	if err == nil {
+		first.Condition, err = parseCondition(request)
+	}
+	if err != nil {
+		return err
 	}
 	coordinator, err := handler.Cluster.GetCoordinator()
 	if err != nil {
@@ -53,7 +54,7 @@ func (handler *handler) serveRestore(writer http.ResponseWriter, request *http.R
 		return newError(api.CodeInvalidArgument, "%v", err)
 	}
 	if err != nil {
-		return err
+		return convertConflict(err)
 	}
 	return writeJSON(writer, convertSubmission(response))
 }
@@ -73,6 +74,9 @@ func forwardBackup(
 	}
 	if !errors.Is(err, io.EOF) {
 		return nil, err
+	}
+	if transport.HasClientDisconnected(ctx) {
+		return nil, errClientDisconnected
 	}
 	return stream.CloseAndRecv()
 }

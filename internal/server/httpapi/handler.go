@@ -68,7 +68,8 @@ func NewHandler(config Config) http.Handler {
 		{"POST", "/v1/runs/{run}/reruns/settle", handler.bindRun(handler.serveRerunSettlement)},
 		{"GET", "/v1/runs/{run}", handler.bindRun(handler.serveStatus)},
 		{"PUT", "/v1/runs/{run}", handler.serveSubmission},
-		{"POST", "/v1/runs/{run}/rewind", handler.bindRun(handler.serveRewind)},
+		{"POST", "/v1/runs/{run}/rewind", handler.bindControl(handler.serveRewind)},
+		{"GET", "/v1/runs/{run}/control-version", handler.serveControlVersion},
 		{"GET", "/v1/runs", handler.serveRunList},
 		{"GET", "/v1/cluster", handler.serveCluster},
 		{"GET", "/v1/cluster/health", handler.serveClusterHealth},
@@ -85,7 +86,7 @@ func NewHandler(config Config) http.Handler {
 	}
 	for name, action := range runActions {
 		handler.routes = append(handler.routes,
-			route{"POST", "/v1/runs/{run}/" + name, handler.bindRun(handler.newActionServer(action))})
+			route{"POST", "/v1/runs/{run}/" + name, handler.bindControl(handler.newActionServer(action))})
 	}
 	return handler
 }

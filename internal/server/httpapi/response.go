@@ -50,6 +50,7 @@ var statusByCode = map[string]int{
 	api.CodeMethodNotAllowed: http.StatusMethodNotAllowed,
 	api.CodeNotSavedYet:      http.StatusConflict,
 	api.CodeInvalidState:     http.StatusConflict,
+	api.CodeVersionConflict:  http.StatusConflict,
 	api.CodeUnavailable:      http.StatusServiceUnavailable,
 }
 

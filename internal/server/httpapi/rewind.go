@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 
 	"outstep/internal/pb"
@@ -17,10 +18,12 @@ func (handler *handler) serveRewind(writer http.ResponseWriter, request *http.Re
 	}
 	var response *pb.RewindResponse
 	// The coordinator loads the run before it answers.
-	err := runWithInterimResponses(writer, request, nil, func() (err error) {
-		response, err = callCoordinator(request.Context(), handler, rpc.CoordinatorServiceClient.Rewind,
-			&pb.RewindRequest{RunUid: run.GetUid(), DryRun: dryRun == "true"}, controlTimeout)
-		return err
+	err := runWithInterimResponses(writer, request, nil, func() error {
+		return handler.forwardControl(request, func(ctx context.Context, condition *pb.ControlCondition) (err error) {
+			rewind := &pb.RewindRequest{RunUid: run.GetUid(), DryRun: dryRun == "true", Condition: condition}
+			response, err = callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.Rewind, rewind, controlTimeout)
+			return err
+		})
 	})
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/transport"
 	"outstep/internal/server/submission"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
@@ -67,8 +68,11 @@ func (handler *handler) newActionServer(action pb.RunAction) serveRunFunc {
 			}
 			control.Action, control.PauseStep = pb.RunAction_RUN_ACTION_SET_PAUSE_STEP, int32(step)
 		}
-		_, err := callCoordinator(request.Context(), handler, rpc.CoordinatorServiceClient.ControlRun,
-			control, controlTimeout)
+		err := handler.forwardControl(request, func(ctx context.Context, condition *pb.ControlCondition) error {
+			control.Condition = condition
+			_, err := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.ControlRun, control, controlTimeout)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -99,13 +103,16 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 				frameCount.Add(1)
 				return stream.Send(frame)
 			})
+			if err == nil && transport.HasClientDisconnected(ctx) {
+				return errClientDisconnected
+			}
 			if err == nil {
 				response, err = stream.CloseAndRecv()
 			}
 			return err
 		})
 		if err != nil {
-			return err
+			return convertConflict(err)
 		}
 		return writeJSON(writer, convertSubmission(response))
 	})

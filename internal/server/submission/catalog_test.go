@@ -31,7 +31,7 @@ type memoryCatalog struct {
 	proposalCount int
 }
 
-func (catalog *memoryCatalog) PutRun(_ context.Context, entry *pb.Run) (*pb.Run, error) {
+func (catalog *memoryCatalog) PutRun(_ context.Context, entry *pb.Run, _ *pb.ControlCondition) (*pb.Run, error) {
 	if catalog.entry == nil {
 		catalog.clocks = slices.Repeat([]int32{-1}, int(entry.GetSpec().GetAgentCount()))
 		catalog.progress = &pb.Progress{Usage: map[string]float64{}}
@@ -42,7 +42,9 @@ func (catalog *memoryCatalog) PutRun(_ context.Context, entry *pb.Run) (*pb.Run,
 	return catalog.entry, nil
 }
 
-func (catalog *memoryCatalog) UpdateRun(_ context.Context, _ world.RunUID, edit func(*pb.Run) error) (*pb.Run, error) {
+func (catalog *memoryCatalog) UpdateRun(
+	_ context.Context, _ world.RunUID, _ *pb.ControlCondition, edit func(*pb.Run) error,
+) (*pb.Run, error) {
 	entry := proto.CloneOf(catalog.entry)
 	if err := edit(entry); err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ func ReserveRerun(ctx context.Context, catalog Catalog, request *pb.ReserveRerun
 		return nil, status.Error(codes.InvalidArgument, "call_count must be from 1 to max_call_count")
 	}
 	uid := world.RunUID(request.GetRunUid())
-	run, err := catalog.UpdateRun(ctx, uid, func(*pb.Run) error { return nil })
+	run, err := catalog.UpdateRun(ctx, uid, nil, func(*pb.Run) error { return nil })
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func ReserveRerun(ctx context.Context, catalog Catalog, request *pb.ReserveRerun
 	if err != nil {
 		return nil, err
 	}
-	run, err = catalog.UpdateRun(ctx, uid, func(entry *pb.Run) error {
+	run, err = catalog.UpdateRun(ctx, uid, nil, func(entry *pb.Run) error {
 		return addReservation(entry, progress, request)
 	})
 	return run.GetReruns().GetReservations()[request.GetRerunId()], err
@@ -77,7 +77,7 @@ func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRer
 
 // SettleRerun replaces a reservation with what was spent. It ignores an unknown one, so it can be repeated.
 func SettleRerun(ctx context.Context, catalog Catalog, request *pb.SettleRerunRequest) error {
-	_, err := catalog.UpdateRun(ctx, world.RunUID(request.GetRunUid()), func(entry *pb.Run) error {
+	_, err := catalog.UpdateRun(ctx, world.RunUID(request.GetRunUid()), nil, func(entry *pb.Run) error {
 		for name := range entry.GetReruns().GetReservations()[request.GetRerunId()].GetAllowances() {
 			total := entry.GetReruns().GetUsage()[name] + max(0, request.GetUsage()[name])
 			if math.IsNaN(total) || math.IsInf(total, 0) {

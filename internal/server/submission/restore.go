@@ -61,11 +61,11 @@ func restoreRun(
 			"the backup of run %q cannot be restored as %.80q, because the id is part of every model request",
 			original.GetName(), request.GetName())
 	}
-	staging, err := catalog.PutRun(ctx, &pb.Run{Uid: uid, Name: original.GetName(), Spec: original.GetSpec()})
+	defer catalog.AbandonRun(world.RunUID(uid))
+	staging, err := catalog.PutRun(ctx, &pb.Run{Uid: uid, Name: original.GetName(), Spec: original.GetSpec()}, nil)
 	if err != nil || staging.IsVisible() {
 		return staging, err
 	}
-	defer catalog.AbandonRun(world.RunUID(uid))
 	progress, err := stageHistory(ctx, catalog, staging, reader)
 	if err != nil {
 		return nil, err
@@ -76,7 +76,7 @@ func restoreRun(
 	}
 	entry := buildRestoredEntry(trailer, progress)
 	entry.OriginalUid, entry.Uid, entry.RestoreId = entry.GetSubmissionUID(), uid, request.GetRestoreId()
-	return catalog.PutRun(ctx, entry)
+	return catalog.PutRun(ctx, entry, request.GetCondition())
 }
 
 // buildRestoredEntry never returns a running entry, so a restore spends nothing.

@@ -39,7 +39,8 @@ func (submission *submission) updateRun(
 		return nil, err
 	}
 	var relaxedLimits []string
-	updated, err := submission.catalog.UpdateRun(ctx, world.RunUID(existing.GetUid()), func(entry *pb.Run) (err error) {
+	uid := world.RunUID(existing.GetUid())
+	updated, err := submission.catalog.UpdateRun(ctx, uid, submission.condition, func(entry *pb.Run) (err error) {
 		relaxedLimits, err = applyResubmission(entry, progress, submission.header, agentsDigest)
 		if err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())

@@ -75,6 +75,7 @@ func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBu
 		if err != nil {
 			return nil, err
 		}
+		submission.condition = cmp.Or(request.GetCondition(), submission.condition)
 		for _, initial := range request.GetAgents() {
 			agent, err := convertAgent(spec, initial, previousID)
 			err = cmp.Or(err, validateAttributes(spec, world.AgentIndex(agentCount), initial.GetAttributes()))

@@ -24,10 +24,13 @@ var errInterrupted = status.Error(codes.Unavailable, "staging of the run was int
 // gRPC statuses: UNAVAILABLE once the server no longer coordinates. Entries are never modified after they are passed.
 type Catalog interface {
 	// PutRun saves a new entry or replaces a staging one, unless a visible run has its name. It returns that run,
-	// or else entry.
-	PutRun(ctx context.Context, entry *pb.Run) (*pb.Run, error)
+	// or else entry. condition, which may be nil, applies if entry becomes visible.
+	PutRun(ctx context.Context, entry *pb.Run, condition *pb.ControlCondition) (*pb.Run, error)
 	// UpdateRun saves and returns a visible run's entry as changed by edit, which is pure and quick, and gets a copy.
-	UpdateRun(ctx context.Context, uid world.RunUID, edit func(entry *pb.Run) error) (*pb.Run, error)
+	// condition is nil for a change that leaves the settings alone.
+	UpdateRun(
+		ctx context.Context, uid world.RunUID, condition *pb.ControlCondition, edit func(entry *pb.Run) error,
+	) (*pb.Run, error)
 	// AbandonRun drops the run in the background if it is still staging.
 	AbandonRun(uid world.RunUID)
 	// Propose repeats an idempotent command until the shard has applied it.
@@ -41,6 +44,8 @@ type submission struct {
 	catalog Catalog
 	header  *pb.SubmitRequest
 	receive func() (*pb.SubmitRequest, error)
+	// condition is that of the latest received request that has one.
+	condition *pb.ControlCondition
 }
 
 // Submit creates a run, or updates the settings of an existing one. receive returns io.EOF after the last request.
@@ -55,14 +60,15 @@ func Submit(
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return (&submission{catalog, header, receive}).execute(ctx)
+	return (&submission{catalog, header, receive, &pb.ControlCondition{}}).execute(ctx)
 }
 
 func generateUID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
 func (submission *submission) execute(ctx context.Context) (*pb.SubmitResponse, error) {
-	catalog, header := submission.catalog, submission.header
-	entry, err := catalog.PutRun(ctx, &pb.Run{Uid: generateUID(), Name: header.GetName(), Spec: header.GetSpec()})
+	catalog, header, uid := submission.catalog, submission.header, generateUID()
+	defer catalog.AbandonRun(world.RunUID(uid)) // A PutRun that fails may have saved the entry.
+	entry, err := catalog.PutRun(ctx, &pb.Run{Uid: uid, Name: header.GetName(), Spec: header.GetSpec()}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -74,14 +80,13 @@ func (submission *submission) execute(ctx context.Context) (*pb.SubmitResponse, 
 		return submission.updateRun(ctx, entry, digest)
 	}
 
-	defer catalog.AbandonRun(world.RunUID(entry.GetUid()))
 	digest, err := submission.stageRun(ctx, entry)
 	if err != nil {
 		return nil, err
 	}
 	entry = proto.CloneOf(entry)
 	entry.State, entry.AgentsDigest = pb.RunState_RUN_STATE_RUNNING, digest
-	visible, err := catalog.PutRun(ctx, entry)
+	visible, err := catalog.PutRun(ctx, entry, submission.condition)
 	if err != nil {
 		return nil, err
 	}
