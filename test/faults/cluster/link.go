@@ -22,7 +22,11 @@ type link struct {
 	connections map[net.Conn]*atomic.Uint64
 	// blocked is indexed by direction. Blocked bytes are delivered after healing, as TCP retransmission does.
 	blocked [2]bool
+	// blocksLargePackets holds back a connection's bytes toTarget, from the first read above maxSmallPacketBytes.
+	blocksLargePackets bool
 }
+
+const maxSmallPacketBytes = 1400
 
 type direction int
 
@@ -88,7 +92,10 @@ func (link *link) closeConnections() {
 }
 
 func (link *link) block(blocked direction) { link.update(func() { link.blocked[blocked] = true }) }
-func (link *link) unblock()                { link.update(func() { link.blocked = [2]bool{} }) }
+
+func (link *link) unblock() {
+	link.update(func() { link.blocked, link.blocksLargePackets = [2]bool{}, false })
+}
 
 func (link *link) update(change func()) {
 	link.mutex.Lock()
@@ -97,10 +104,10 @@ func (link *link) update(change func()) {
 	link.changed.Broadcast()
 }
 
-func (link *link) waitUntilUnblocked(required direction) {
+func (link *link) waitUntilUnblocked(required direction, byteCount int) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	for link.blocked[required] {
+	for link.blocked[required] || link.blocksLargePackets && required == toTarget && byteCount > maxSmallPacketBytes {
 		link.changed.Wait()
 	}
 }
@@ -109,8 +116,8 @@ func (link *link) forwardConnection(inbound net.Conn, target string, forwardedBy
 	defer inbound.Close()
 	defer link.update(func() { delete(link.connections, inbound) })
 	// A TCP handshake needs both directions.
-	link.waitUntilUnblocked(toTarget)
-	link.waitUntilUnblocked(toDialer)
+	link.waitUntilUnblocked(toTarget, 0)
+	link.waitUntilUnblocked(toDialer, 0)
 	outbound, err := net.Dial("tcp", target)
 	if err != nil {
 		return
@@ -125,7 +132,7 @@ func (link *link) copyBytes(destination io.WriteCloser, source io.Reader, flow d
 	buffer := make([]byte, 32<<10)
 	for {
 		count, readError := source.Read(buffer)
-		link.waitUntilUnblocked(flow)
+		link.waitUntilUnblocked(flow, count)
 		if _, err := destination.Write(buffer[:count]); err != nil || readError != nil {
 			return
 		}

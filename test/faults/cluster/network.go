@@ -43,6 +43,13 @@ func BlockBytes(sender, receiver *Process) {
 // BlockConnections silences the connections that dialer opens to target, but not those that target opens.
 func BlockConnections(dialer, target *Process) { blockLink(dialer, target, toTarget, toDialer) }
 
+// BlockLargePackets imitates an MTU black hole on every link to a server.
+func (process *Process) BlockLargePackets() {
+	for _, link := range process.cluster.getInboundLinks(process) {
+		link.update(func() { link.blocksLargePackets = true })
+	}
+}
+
 // Partition silences all traffic between process and others.
 func (cluster *Cluster) Partition(process *Process, others ...*Process) {
 	cluster.config.LogEvent("partition %s from %d processes, first %s", process.Name, len(others), others[0].Name)
