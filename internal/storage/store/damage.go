@@ -35,11 +35,16 @@ type damageSet struct {
 	mutex sync.Mutex
 	// causes is indexed by path. The store's directory stands for a file that is not identified yet.
 	causes map[string]error
+	// repairs has the latest repair of each path. A read that began before it can fail after it.
+	repairs map[string]*fileRepair
 	// invalidity, unless nil, wraps statemachine.ErrInvalid.
 	invalidity error
 	// compactionDelay returns to 0 once nothing is damaged. pendingDelay is that of the next failed read.
 	compactionDelay, pendingDelay time.Duration
 }
+
+// fileRepair has either restored a file in place, or moved its keys to other files.
+type fileRepair struct{ isReplaced bool }
 
 func (set *damageSet) countFailedCompaction() {
 	set.mutex.Lock()
@@ -83,9 +88,28 @@ func (set *damageSet) getCause(suffix string) error {
 	return set.causes[lastPath]
 }
 
-func (set *damageSet) removePath(path string) {
+func (set *damageSet) getRepair(path string) *fileRepair {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
+	return set.repairs[path]
+}
+
+// addCause requires mutex.
+func (set *damageSet) addCause(path string, cause error) error {
+	if set.causes == nil {
+		set.causes = map[string]error{}
+	}
+	set.causes[path] = newDamageError(path, cause)
+	return set.causes[path]
+}
+
+func (set *damageSet) removePath(path string, repair fileRepair) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if set.repairs == nil {
+		set.repairs = map[string]*fileRepair{}
+	}
+	set.repairs[path] = &repair
 	delete(set.causes, path)
 	if len(set.causes) == 0 {
 		set.compactionDelay, set.pendingDelay = 0, 0
@@ -125,20 +149,29 @@ func (store *Store) ReportDamagedFile(name string, cause error) {
 
 // reportDamage records a damaged file, and returns the error for the operation that found it.
 func (store *Store) reportDamage(path string, cause error) error {
-	err := newDamageError(path, cause)
+	store.damage.mutex.Lock()
+	defer store.damage.mutex.Unlock()
+	return store.damage.addCause(path, cause)
+}
+
+// reportReadError is reportDamage, except that it records nothing about a file whose repair still holds. During an
+// excise it records every error, even a transient one, as exciseRange requires.
+func (store *Store) reportReadError(path string, cause error) error {
 	set := &store.damage
+	isExcising := store.ingestSequence.Load()%2 == 1
+	repair := set.getRepair(path)
+	isRepaired := repair != nil && (repair.isReplaced || store.VerifyCheckpointFile(path) == nil)
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if set.causes == nil {
-		set.causes = map[string]error{}
+	if !isExcising && (isRepaired || set.repairs[path] != repair) {
+		return newDamageError(path, cause)
 	}
-	set.causes[path] = err
-	return err
+	return set.addCause(path, cause)
 }
 
 func (store *Store) reportFailedRead(path string, cause error) error {
 	defer contexts.Sleep(store.storageLifetime, store.damage.takeReadDelay())
-	return store.reportDamage(path, cause)
+	return store.reportReadError(path, cause)
 }
 
 // newDamageError does not wrap cause, to which Pebble would react as described at guardedFS.

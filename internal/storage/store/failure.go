@@ -37,7 +37,7 @@ func (store *Store) handleError(err error) error {
 	case errors.Is(err, datadir.ErrCorrupt): // That is recorded where it is created.
 	case pebble.IsCorruptionError(err):
 		if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
-			return store.reportDamage(info.Path, info.Details)
+			return store.reportReadError(info.Path, info.Details)
 		}
 		return store.reportDamage(store.config.Directory, err)
 	case errors.Is(err, statemachine.ErrInvalid):

@@ -69,13 +69,13 @@ func TestLostBlock_WritesContinueWhileNoCompactionFinishes(t *testing.T) {
 			<-t.Context().Done()
 		}
 	})
-	result := make(chan error, 1)
+	result, timeout := make(chan error, 1), time.After(time.Minute)
 	for step := range world.Step(120) {
 		go func() { result <- flushOverlappingTable(store, step) }()
 		select {
 		case err := <-result:
 			require.NoError(t, err)
-		case <-time.After(time.Minute):
+		case <-timeout:
 			require.Fail(t, "writes have stalled")
 		}
 	}

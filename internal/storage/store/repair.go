@@ -60,7 +60,7 @@ func (s *salvager) repairFiles(paths []string) error {
 		case err != nil && !isUnreadable(err):
 			return err
 		case isRepaired:
-			s.store.damage.removePath(path)
+			s.store.damage.removePath(path, fileRepair{})
 		case isDataFile(path):
 			pending = append(pending, path)
 		}
@@ -73,7 +73,7 @@ func (s *salvager) repairFiles(paths []string) error {
 	files, err = s.store.findLiveFiles(pending...)
 	for _, path := range pending {
 		if err == nil && !slices.ContainsFunc(files, func(file *liveFile) bool { return file.path == path }) {
-			s.store.damage.removePath(path)
+			s.store.damage.removePath(path, fileRepair{isReplaced: true})
 		}
 	}
 	return cmp.Or(err, replaceErr)

@@ -24,7 +24,7 @@ import (
 	"outstep/test/fixtures/longtest"
 )
 
-var repairSeedCount = flag.Uint64("repair-seeds", 10, "number of seeds of the bit flip test")
+var repairSeedCount = flag.Uint64("repair-seeds", 24, "number of seeds of the bit flip test")
 
 // drawLog returns commands for three runs whose agents advance unevenly. One run is rewound and one is dropped.
 func drawLog(random *rand.Rand) (log []*pb.Command) {
@@ -276,13 +276,9 @@ func compactAll(store *Store) error {
 	return errors.Join(store.Flush(), store.compactRange(store.database, allKeys))
 }
 
-// requireRepair repeats the repair, since a background read that began before it may report the damage again.
 func requireRepair(t *testing.T, store, peer *Store) {
-	for isIntact := false; !isIntact; isIntact = store.GetDamage() == nil {
-		require.NoError(t, store.Repair(t.Context(), listPeers(peer)))
-		require.NoError(t, verifyStore(store))
-		_, _ = store.ReadPage(&pb.PageRequest{Start: []byte{0}, End: []byte{0xff}})
-	}
+	require.NoError(t, store.Repair(t.Context(), listPeers(peer)))
+	require.NoError(t, errors.Join(verifyStore(store), store.GetDamage()))
 	require.True(t, slices.Equal(readAllKeys(t, peer), readAllKeys(t, store)))
 }
 
@@ -348,6 +344,28 @@ func TestRepair_UsesNoRecordOfAnotherHistory(t *testing.T) {
 }
 
 // Pebble's own rewriting of blob files panics at this damage.
+func TestRepair_IgnoresTheErrorOfAnEarlierReadButNotNewDamage(t *testing.T) {
+	for _, hasCopy := range []bool{false, true} {
+		config, peer := openReplicas(t)
+		path := slices.Max(listFiles(t, config, tableSuffix))
+		_ = config.FS.Remove(path + datadir.CopySuffix)
+		if hasCopy {
+			require.NoError(t, vfs.Copy(config.FS, path, path+datadir.CopySuffix))
+		}
+		flipBit(t, config.FS, path, 10)
+		store := openStore(t, config)
+		require.ErrorContains(t, verifyStore(store), path)
+		requireRepair(t, store, peer)
+		require.ErrorIs(t, store.reportFailedRead(path, errChecksum), datadir.ErrCorrupt)
+		require.NoError(t, store.GetDamage())
+		if hasCopy {
+			flipBit(t, config.FS, path, 10)
+			_ = store.reportFailedRead(path, errChecksum)
+			require.ErrorContains(t, store.GetDamage(), path)
+		}
+	}
+}
+
 func TestRepair_FollowsDamageThatABlobRewriteFinds(t *testing.T) {
 	for _, isInFooter := range []bool{false, true} {
 		config, peer := openReplicas(t)
