@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -141,7 +142,11 @@ func startSession(t *testing.T, limits calltable.Limits) (*fakeCluster, *fakeSes
 	t.Parallel()
 	cluster := startFakeCluster(t)
 	cluster.startWorker(limits)
-	return cluster, receive(t, cluster.sessions)
+	for { // A relay wins if the coordinator answers late, and the worker then moves to the direct path by itself.
+		if session := receive(t, cluster.sessions); !session.isRelayed {
+			return cluster, session
+		}
+	}
 }
 
 func (cluster *fakeCluster) electLeader(nodeID uint64) {
@@ -293,6 +298,8 @@ func (node *fakeNode) FetchValues(request *pb.FetchValuesRequest, stream rpc.Sha
 type fakeSession struct {
 	*fakeNode
 	announcement *pb.Announcement
+	isRelayed    bool
+	messageCount atomic.Int64
 	generation   uint64
 	encoder      *inputcodec.Encoder
 	outgoing     chan *pb.CoordinatorMessage
@@ -318,9 +325,12 @@ func (node *fakeNode) Schedule(stream rpc.CoordinatorService_ScheduleServer) err
 		reports: make(chan *pb.CallReport, 100), barriers: make(chan uint64, 100), draining: contexts.NewSignal(),
 		discards: make(chan uint64, 100), generation: node.generation.Add(1),
 	}
+	source, _ := peer.FromContext(stream.Context())
+	session.isRelayed = source.LocalAddr.String() != node.Addr().String()
 	go func() {
 		var saveIDs []uint64
 		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
+			session.messageCount.Add(1)
 			for _, save := range message.Saves {
 				saveIDs = append(saveIDs, save.Id)
 				saved := &pb.CoordinatorMessage{IsHeartbeat: true, SavedIds: saveIDs}

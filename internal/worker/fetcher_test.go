@@ -3,6 +3,7 @@ package worker
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,14 +32,20 @@ func sendTaskWithReferences(session *fakeSession, callID uint64) {
 func TestFetch_IsRetriedSharedAndCached(t *testing.T) {
 	cluster, session := startSession(t, calltable.Limits{})
 	sendTaskWithReferences(session, 1)
-	sendTaskWithReferences(session, 2)
-	receive(t, cluster.fetches).result <- errUnavailable
+	failing := receive(t, cluster.fetches)
+	// A task requests all of its values at once, so its fetch from shard 1 shows that it awaits those of shard 0.
+	input := newInputWithReferences()
+	input.Neighbors = append(input.Neighbors, world.Neighbor{Agent: 3, State: input.Neighbors[0].State})
+	session.sendTask(&pb.Task{CallId: 2}, input)
+	receive(t, cluster.fetches).result <- nil
+	failing.result <- errUnavailable
 	fetch := receive(t, cluster.fetches)
 	require.Len(t, fetch.request.Keys, 2)
 	require.Equal(t, session.generation, fetch.request.Generation)
 	fetch.result <- nil
 	for callID := range uint64(3) {
-		require.Contains(t, receive(t, cluster.modelCalls).body,
+		const additionalNeighbor = `,{"id":"d","x":0,"y":0,"public":[3,1,false]}`
+		require.Contains(t, strings.Replace(receive(t, cluster.modelCalls).body, additionalNeighbor, "", 1),
 			`"private":[0,3,true]},"neighbors":[{"id":"c","x":0,"y":0,"public":[2,1,false]}]`)
 		sendTaskWithReferences(session, 3+callID)
 	}

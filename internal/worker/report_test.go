@@ -41,10 +41,11 @@ func TestReport_WaitsForTheMessageInterval(t *testing.T) {
 // The coordinator gives the calls of a closed session to other workers after 200 ms, which an interval can equal.
 func TestSession_ReconnectsDuringTheMessageInterval(t *testing.T) {
 	cluster, session := startSession(t, calltable.Limits{})
-	session.outgoing <- &pb.CoordinatorMessage{
-		MessageIntervalMicroseconds: uint32(2 * eventTimeout.Microseconds()), Barrier: 1,
+	session.outgoing <- &pb.CoordinatorMessage{MessageIntervalMicroseconds: uint32(2 * eventTimeout.Microseconds())}
+	// The heartbeats stop once the interval has begun.
+	for messageCount := int64(-1); messageCount != session.messageCount.Load(); time.Sleep(2 * heartbeatInterval) {
+		messageCount = session.messageCount.Load()
 	}
-	receive(t, session.barriers)
 	session.end <- errUnavailable
 	receive(t, cluster.sessions)
 }

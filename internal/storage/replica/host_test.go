@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -139,9 +140,16 @@ func TestOpen_UpgradesTheFormatOnlyAfterItAcceptsTheDirectory(t *testing.T) {
 	require.Contains(t, readFormat(), "format 4\n")
 }
 
+// On a real clock, a stall of the machine or its disk would rightly end the term.
 func TestHost_LeaderReplacesADeadSocketForEntriesWithinItsTerm(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 1)
+	synctest.Test(t, checkDeadEntrySockets)
+}
+
+func checkDeadEntrySockets(t *testing.T) {
+	c := createCluster(t, 3, 1)
+	c.isInMemory = true
+	c.startAll()
+	c.requireConverged()
 	c.write(0, 1)
 	leader, term := c.waitForLeader(0)
 	host := c.nodes[leader].host
