@@ -1,0 +1,15 @@
+# Four tests failed when the machine was slow
+
+**Found.** A model tester of the test suite saw `make race` fail on unchanged code, and reproduced each failure with an injected delay.
+
+**Cause.** Each test assumed an order that the product does not promise. `startSession` assumed that no relay wins the first session.
+`TestHost_LeaderReplacesADeadSocketForEntriesWithinItsTerm` needed a term to survive disk stalls.
+`TestSession_ReconnectsDuringTheMessageInterval` needed an echo before the interval began. `TestFetch_IsRetriedSharedAndCached` assumed
+that the second task requests its private value before the shared fetch ends; a later request fetches it again, which is harmless.
+
+**Fix.** In that order, the tests wait for the direct session, run in virtual time, wait for the heartbeats to stop, and wait for a
+fetch that shows that the second task has joined. Their assertions and bounds are unchanged. `.ci/run` also ends its background
+simulation when a step fails.
+
+**Remaining.** The tests of `internal/worker` and `internal/rpc/routing` use real leases of 2 s and real probe timeouts, and can fail
+on a machine that starves them for that long.
