@@ -20,6 +20,7 @@ const (
 )
 
 type parquetWriter struct {
+	output   redirectedWriter
 	file     *parquet.GenericWriter[any]
 	ids      world.AgentIDs
 	idValues []parquet.Value
@@ -65,10 +66,9 @@ func NewParquetWriter(output io.Writer, ids []string, fields []*Field) Writer {
 			columns.Group[field.Name] = parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
 		}
 	}
-	writer := &parquetWriter{
-		file: parquet.NewGenericWriter[any](output, append(options, parquet.NewSchema("record", columns))...),
-		ids:  ids, fields: fields,
-	}
+	writer := &parquetWriter{output: redirectedWriter{output}, ids: ids, fields: fields}
+	options = append(options, parquet.NewSchema("record", columns))
+	writer.file = parquet.NewGenericWriter[any](&writer.output, options...)
 	for _, id := range ids {
 		writer.idValues = append(writer.idValues, parquet.ByteArrayValue([]byte(id)))
 	}
@@ -91,7 +91,7 @@ func (writer *parquetWriter) Finish() error {
 	if err := writer.commitRowGroups(0); err != nil {
 		return err
 	}
-	return writer.file.Close()
+	return writer.closeFile()
 }
 
 func (writer *parquetWriter) startRowGroup() {
