@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -141,6 +142,8 @@ type acceptedSocket struct {
 	readdelay.Socket
 	table      *socketTable
 	acceptTime time.Time
+	// tokenRefusalCount counts the gRPC calls with a missing or wrong token.
+	tokenRefusalCount atomic.Int32
 
 	// Guarded by table.mutex.
 	state    socketState

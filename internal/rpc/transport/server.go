@@ -14,12 +14,17 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"outstep/internal/rpc"
 )
 
 // refusalLogInterval separates the log lines about one kind of refusal, which every client repeats.
 const refusalLogInterval = 10 * time.Second
+
+// These bound the memory of a connection without the token. gRPC keeps the context of each call that checkToken
+// refuses until the connection closes.
+const maxHeaderBytes, maxTokenRefusalCount = 64 << 10, 1000
 
 // ErrServerWithoutToken is the response to a request with Security.RequireServerToken.
 var ErrServerWithoutToken = status.Error(codes.Unauthenticated,
@@ -32,6 +37,8 @@ func NewServer(security Security, getIdentity func() Identity, options ...grpc.S
 		security: security, getIdentity: getIdentity, mismatchLog: rate.Sometimes{Interval: refusalLogInterval},
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
+		grpc.InTapHandle(checker.checkToken),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.UnaryInterceptor(checker.interceptUnary),
 		grpc.StreamInterceptor(checker.interceptStream),
 		grpc.ConnectionTimeout(prefixTimeout), // Stop waits for unfinished handshakes.
@@ -70,16 +77,28 @@ func (checker *requestChecker) interceptStream(
 	return handle(service, stream)
 }
 
+// checkToken runs when a call's headers arrive, whereas a unary interceptor runs after its message is decoded. It must
+// not block, because the connection's reader calls it.
+func (checker *requestChecker) checkToken(ctx context.Context, info *tap.Info) (context.Context, error) {
+	security := checker.security
+	if info.FullMethodName == rpc.ReplicationService_AnnounceRemoval_FullMethodName {
+		security = security.restrictToRemoval(checker.getIdentity().NodeID)
+	}
+	if security.IsAuthorized(getHeader(ctx, authorizationKey)) {
+		return ctx, nil
+	}
+	client, _ := peer.FromContext(ctx) // always present on a server
+	address, isLimited := client.Addr.(socketAddress)
+	if isLimited && address.socket.tokenRefusalCount.Add(1) == maxTokenRefusalCount+1 {
+		go address.socket.Close()
+	}
+	return ctx, status.Error(codes.Unauthenticated,
+		"the token is missing or wrong: set OUTSTEP_TOKEN or pass --token-file")
+}
+
 func (checker *requestChecker) checkRequest(ctx context.Context, method string) error {
-	identity, security := checker.getIdentity(), checker.security
-	if method == rpc.ReplicationService_AnnounceRemoval_FullMethodName {
-		security = security.restrictToRemoval(identity.NodeID)
-	}
-	if !security.IsAuthorized(getHeader(ctx, authorizationKey)) {
-		return status.Error(codes.Unauthenticated,
-			"the token is missing or wrong: set OUTSTEP_TOKEN or pass --token-file")
-	}
-	if security.Token == "" && getHeader(ctx, requireTokenKey) != "" {
+	identity := checker.getIdentity()
+	if checker.security.Token == "" && getHeader(ctx, requireTokenKey) != "" {
 		return ErrServerWithoutToken
 	}
 	client, _ := peer.FromContext(ctx) // always present on a server
