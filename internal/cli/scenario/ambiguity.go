@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +15,9 @@ var (
 	// labelKeys take arbitrary text, as do promptKeys and jsonValueKeys. No other value can contain " #".
 	labelKeys  = []string{"agents.file", "from.edits", "model.version"}
 	promptKeys = []string{"model.openai.prompt", "model.openai.system_prompt"}
+	// leadingCommentPattern matches a line in which a comment, group 2, directly follows a key, group 1, or a '-'.
+	leadingCommentPattern = regexp.MustCompile(
+		`^\s*(?:-\s+)*(?:-|("[^"]*"|'[^']*'|[^\s#"'\[{](?:[^\s:]|:\S|\s+[^\s#:])*)\s*:)\s+(#.*?)\s*$`)
 )
 
 // ambiguityChecker refuses valid YAML in which the parser would silently drop a part of what was
@@ -23,10 +27,12 @@ type ambiguityChecker struct {
 	isAliased map[*yaml.Node]bool
 	// isScanned has the keys for which findIndentedComment has read the lines.
 	isScanned map[string]bool
+	// isLineScanned has the lines that findLeadingComment has read, which may each hold many values.
+	isLineScanned map[int]bool
 }
 
 func checkAmbiguities(source *source) error {
-	checker := ambiguityChecker{source, map[*yaml.Node]bool{}, map[string]bool{}}
+	checker := ambiguityChecker{source, map[*yaml.Node]bool{}, map[string]bool{}, map[int]bool{}}
 	walkNodes(source.root, func(node *yaml.Node) { checker.isAliased[node.Alias] = true })
 	return checker.checkValue("", nil, source.root)
 }
@@ -83,31 +89,62 @@ func (checker ambiguityChecker) checkMapping(key string, mapping *yaml.Node) err
 // findDroppedText returns the text next to a value that may be meant as a part of it, and its role in YAML.
 func (checker ambiguityChecker) findDroppedText(key string, keyNode, node *yaml.Node) (text, role string) {
 	isPrompt := slices.Contains(promptKeys, key) && keyNode != nil
-	isPhrase := node.Tag == "!!str" && takesText(key)
+	isPhrase := (node.Tag == "!!str" || isEmptyValue(node)) && takesText(key) || slices.Contains(labelKeys, key)
 	switch {
 	case node.Tag == "!" || node.Style&yaml.TaggedStyle != 0 && !slices.Contains(allowedTags, node.Tag):
 		return node.Tag, "a tag"
+	case node.Value == "" && (node.Style&yaml.FoldedStyle != 0 || node.Style&yaml.LiteralStyle != 0 && !isPrompt):
+		return checker.getTextAt(node), "the start of a block of lines"
 	case !isPlainScalar(node):
 		return "", ""
 	case isPhrase && node.Anchor != "" && !checker.isAliased[node]:
 		return "&" + node.Anchor, "an anchor"
 	case isPrompt:
-		return cmp.Or(node.LineComment, checker.findIndentedComment(key, keyNode)), "a comment"
-	case checker.isOverride, isPhrase && !strings.HasPrefix(strings.TrimLeft(node.LineComment, "#")+" ", " "):
+		return cmp.Or(node.LineComment, checker.findLeadingComment(keyNode, node),
+			checker.findIndentedComment(key, keyNode)), "a comment"
+	case checker.isOverride:
+		return cmp.Or(node.LineComment, checker.findLeadingComment(keyNode, node)), "a comment"
+	case isPhrase:
 		// Outside a prompt, '#' and a space is a comment by convention, but "#7" is not.
-		return node.LineComment, "a comment"
-	default:
-		return "", ""
+		for _, comment := range []string{node.LineComment, checker.findLeadingComment(keyNode, node)} {
+			if !strings.HasPrefix(strings.TrimLeft(comment, "#")+" ", " ") {
+				return comment, "a comment"
+			}
+		}
 	}
+	return "", ""
 }
 
 func takesText(key string) bool {
-	for section := range jsonValueKeys {
-		if strings.HasPrefix(key+".", section+".") {
-			return true
-		}
+	return isInJSONValue(key) || slices.Contains(labelKeys, key) || slices.Contains(promptKeys, key)
+}
+
+// getTextAt returns the remainder of the line from the position of node. That of an empty value follows its ':' or '-'.
+func (checker ambiguityChecker) getTextAt(node *yaml.Node) string {
+	if node.Line < 1 || node.Line > len(checker.lines) {
+		return ""
 	}
-	return slices.Contains(labelKeys, key) || slices.Contains(promptKeys, key)
+	line := []rune(checker.lines[node.Line-1])
+	return strings.TrimSpace(string(line[min(node.Column-1, len(line)):]))
+}
+
+// findLeadingComment returns the comment that stands where a plain scalar would begin.
+func (checker ambiguityChecker) findLeadingComment(keyNode, node *yaml.Node) string {
+	line := node.Line
+	if keyNode != nil {
+		line = keyNode.Line
+	} else if !isEmptyValue(node) {
+		line-- // The line of a '-' that has no value beside it.
+	}
+	if line < 1 || line > len(checker.lines) || checker.isLineScanned[line] {
+		return ""
+	}
+	checker.isLineScanned[line] = true
+	match := leadingCommentPattern.FindStringSubmatch(checker.lines[line-1])
+	if match == nil || keyNode == nil && match[1] != "" {
+		return ""
+	}
+	return match[2]
 }
 
 // findIndentedComment returns the first comment line that is indented like a continuation of the key's value.

@@ -49,7 +49,10 @@ func decodeDocument(path string, content []byte, overrides []*source) (*document
 	root := file.root
 	for _, override := range overrides {
 		walkNodes(override.root, func(node *yaml.Node) { decoder.overridesByNode[node] = override })
-		root = mergeOverride(root, override.root)
+		root, err = decoder.mergeOverride("", root, override.root)
+		if err != nil {
+			return nil, nil, err
+		}
 	}
 	decoded := newDocument()
 	return decoded, decoder.keys, decoder.decodeValue("", root, root, reflect.ValueOf(decoded))

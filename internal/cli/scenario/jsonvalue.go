@@ -14,6 +14,16 @@ const changedParamsKey = "param_changes.params"
 // jsonValueKeys are the keys that take any value, which the spec holds as compact JSON text.
 var jsonValueKeys = map[string]bool{"params": true, changedParamsKey: true, "model.openai.extra_body": true}
 
+// isInJSONValue reports whether key is one of jsonValueKeys, or below one.
+func isInJSONValue(key string) bool {
+	for section := range jsonValueKeys {
+		if strings.HasPrefix(key+".", section+".") {
+			return true
+		}
+	}
+	return false
+}
+
 // encodeJSONValue converts node to JSON with its key order and number spelling.
 func (decoder nodeDecoder) encodeJSONValue(key string, node *yaml.Node) (string, error) {
 	var text strings.Builder

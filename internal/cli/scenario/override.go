@@ -90,24 +90,52 @@ func newStringNode(value string) *yaml.Node {
 	return &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Tag: "!!str", Value: value}
 }
 
-// mergeOverride returns base with the keys of override replaced, or override itself unless that is a
-// mapping with keys. It modifies neither, because aliases may share their nodes.
-func mergeOverride(base, override *yaml.Node) *yaml.Node {
-	base, override = resolveAlias(base), resolveAlias(override)
-	if base.Kind != yaml.MappingNode || override.Kind != yaml.MappingNode || len(override.Content) == 0 {
-		return override
+// isPathMapping reports whether node stands for a name in an override's dotted path. A parsed mapping has a tag.
+func isPathMapping(node *yaml.Node) bool { return node.Kind == yaml.MappingNode && node.Tag == "" }
+
+// mergeOverride returns base, the value of key, with the keys of override replaced, or override itself unless that is
+// a mapping with keys. nil is an absent value. It modifies neither, because aliases may share their nodes.
+func (decoder nodeDecoder) mergeOverride(key string, base, override *yaml.Node) (*yaml.Node, error) {
+	override = resolveAlias(override)
+	if override.ShortTag() == "!!null" && isInJSONValue(key) && !jsonValueKeys[key] {
+		return nil, nil // Elsewhere a null counts as absent, and shows that the key was removed by name.
 	}
-	merged, indexesByName := *base, map[string]int{}
-	merged.Content = slices.Clone(base.Content)
-	for index := 0; index < len(base.Content); index += 2 {
-		indexesByName[base.Content[index].Value] = index
+	if override.Kind != yaml.MappingNode || len(override.Content) == 0 {
+		return override, nil
 	}
-	for pair := range slices.Chunk(override.Content, 2) {
-		if index, ok := indexesByName[pair[0].Value]; ok {
-			merged.Content[index], merged.Content[index+1] = pair[0], mergeOverride(base.Content[index+1], pair[1])
-		} else {
-			merged.Content = append(merged.Content, pair...)
+	merged, indexesByName := *override, map[string]int{}
+	merged.Content = nil
+	decoder.overridesByNode[&merged] = decoder.overridesByNode[override]
+	if base != nil {
+		switch base = resolveAlias(base); {
+		case base.Kind == yaml.MappingNode:
+			merged, decoder.overridesByNode[&merged] = *base, decoder.overridesByNode[base]
+			merged.Content = slices.Clone(base.Content)
+		case base.ShortTag() != "!!null" && isPathMapping(override) && isInJSONValue(key):
+			return nil, decoder.newError(key, override,
+				"is %s, which has no keys; set the whole value of %s", describeNode(base), key)
 		}
 	}
-	return &merged
+	for index := 0; index < len(merged.Content); index += 2 {
+		indexesByName[merged.Content[index].Value] = index
+	}
+	for pair := range slices.Chunk(override.Content, 2) {
+		index, exists := indexesByName[pair[0].Value]
+		if !exists {
+			index, merged.Content = len(merged.Content), append(merged.Content, nil, nil)
+		}
+		value, err := decoder.mergeOverride(joinKey(key, pair[0].Value), merged.Content[index+1], pair[1])
+		if err != nil {
+			return nil, err
+		}
+		merged.Content[index], merged.Content[index+1] = pair[0], value
+		if value == nil {
+			merged.Content[index] = nil
+		}
+	}
+	merged.Content = slices.DeleteFunc(merged.Content, func(node *yaml.Node) bool { return node == nil })
+	if len(merged.Content)+len(indexesByName) == 0 && isPathMapping(override) {
+		return base, nil // Removing an absent key creates no mapping.
+	}
+	return &merged, nil
 }

@@ -71,3 +71,27 @@ func TestOverrideCanReplaceAKeyWithItsAlternative(t *testing.T) {
 	require.Len(t, loaded.Spec.Model.Urls, 2)
 	require.Len(t, loaded.Agents, 3)
 }
+
+const paramsScenario = minimalScenario + "params: {tax: 1, mayor: null, shops: [{price: 2}], bank: {rate: 3}}\n"
+
+func TestOverrideWithNullRemovesAParam(t *testing.T) {
+	for override, expected := range map[string]string{
+		"params.tax=null":                    `{"mayor":null,"shops":[{"price":2}],"bank":{"rate":3}}`,
+		"params.bank.rate=null":              `{"tax":1,"mayor":null,"shops":[{"price":2}],"bank":{}}`,
+		"params.absent.key=null":             `{"tax":1,"mayor":null,"shops":[{"price":2}],"bank":{"rate":3}}`,
+		"params={bank: null, shops: [null]}": `{"tax":1,"mayor":null,"shops":[null]}`,
+		"params.shops={inn: 1}":              `{"tax":1,"mayor":null,"shops":{"inn":1},"bank":{"rate":3}}`,
+	} {
+		loaded, err := loadFiles(t, paramsScenario, minimalAgents, override)
+		if assert.NoError(t, err, override) {
+			assert.Equal(t, expected, loaded.Spec.GetParams(), override)
+		}
+	}
+}
+
+func TestOverrideRefusesAPathThroughAListOrScalar(t *testing.T) {
+	for _, override := range []string{"params.shops.0.price=9", "params.shops.0=null", "params.tax.rate=2"} {
+		_, err := loadFiles(t, paramsScenario, minimalAgents, override)
+		assert.ErrorContains(t, err, "which has no keys; set the whole value of params.", override)
+	}
+}

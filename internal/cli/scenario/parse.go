@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"go.yaml.in/yaml/v4"
@@ -58,7 +59,7 @@ func parseFile(path string, content []byte) (*source, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	file := &source{name: path}
-	if err := file.parseText(unescapeSurrogatePairs(content)); err != nil {
+	if err := file.parseText(content); err != nil {
 		return nil, err
 	}
 	return file, checkAmbiguities(file)
@@ -67,10 +68,22 @@ func parseFile(path string, content []byte) (*source, error) {
 // The parser copies a directive's prefix into every node that uses it, so the directive is refused before parsing.
 var tagDirectivePattern = regexp.MustCompile(`(?:^|[\n\r\x{85}\x{2028}\x{2029}\x{feff}])%TAG[ \t]`)
 
+// lineBreakEscaper escapes the characters that are text in a JSON string, and line breaks in YAML.
+var lineBreakEscaper = strings.NewReplacer("\u0085", `\u0085`, "\u2028", `\u2028`, "\u2029", `\u2029`)
+
 // parseText sets source.root from UTF-8 text.
 func (source *source) parseText(text []byte) error {
 	if match := tagDirectivePattern.FindIndex(text); match != nil {
 		return source.newError(1+bytes.Count(text[:match[1]], []byte("\n")), "", "%%TAG directives are not supported")
+	}
+	text = unescapeSurrogatePairs(text)
+	if index := bytes.IndexAny(text, "\u0085\u2028\u2029"); index >= 0 {
+		if !jsontext.Value(text).IsValid() {
+			character, _ := utf8.DecodeRune(text[index:])
+			return source.newError(1+bytes.Count(text[:index], []byte("\n")), "",
+				`YAML reads the character %U as a line break; remove it, or write \u%04[1]x in double quotes`, character)
+		}
+		text = []byte(lineBreakEscaper.Replace(string(text)))
 	}
 	source.lines = strings.Split(string(text), "\n")
 	var document yaml.Node
