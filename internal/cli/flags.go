@@ -12,7 +12,7 @@ import (
 // scenarioFlags holds the flags of every command that reads a scenario file.
 type scenarioFlags struct {
 	overrides []string
-	// latestRevisionError, unless nil, is why the loaded scenario suits only a run with revision 0 of the adapter.
+	// latestRevisionError, unless nil, is why the loaded scenario suits only a run with an earlier revision.
 	latestRevisionError error
 }
 
@@ -25,13 +25,9 @@ func (flags *scenarioFlags) register(command *cobra.Command) {
 
 func (flags *scenarioFlags) loadScenario(path string) (*scenario.Scenario, error) {
 	loaded, err := scenario.Load(path, flags.overrides...)
-	if scenario.IsAmbiguousText(err) {
-		overrides := append([]string{scenario.RevisionKey + "=0"}, flags.overrides...)
-		earlier, earlierError := scenario.Load(path, overrides...)
-		if earlierError == nil {
-			flags.latestRevisionError = inputError{err}
-			return earlier, nil
-		}
+	if earlier := scenario.LoadWithEarlierRevision(err, path, flags.overrides...); earlier != nil {
+		flags.latestRevisionError = inputError{err}
+		return earlier, nil
 	}
 	if err != nil {
 		return nil, inputError{err}

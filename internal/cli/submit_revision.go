@@ -19,8 +19,9 @@ func (submission *submission) inheritRevision(ctx context.Context, cluster *clie
 	if err != nil && !client.HasCode(err, api.CodeNotFound) {
 		return err
 	}
+	loadedRevision := submission.Spec.GetModel().GetOpenai().GetRevision()
 	submission.InheritRevision(saved)
-	if options := saved.GetModel().GetOpenai(); options != nil && options.GetRevision() == 0 {
+	if options := saved.GetModel().GetOpenai(); options != nil && options.GetRevision() <= loadedRevision {
 		return nil
 	}
 	return submission.flags.latestRevisionError

@@ -1,7 +1,7 @@
 package scenario
 
 import (
-	"errors"
+	"fmt"
 	"runtime"
 	"sync"
 
@@ -25,8 +25,18 @@ func (scenario *Scenario) InheritRevision(saved *pb.RunSpec) {
 	}
 }
 
-// IsAmbiguousText reports whether an error of Load refuses a condition or a comparison that revision 0 allows.
-func IsAmbiguousText(err error) bool { return errors.Is(err, openai.ErrAmbiguousText) }
+// LoadWithEarlierRevision returns the scenario with the latest revision that allows what Load has refused with err, or
+// nil. InheritRevision may still replace that revision.
+func LoadWithEarlierRevision(err error, path string, overrides ...string) (loaded *Scenario) {
+	for revision := openai.LatestRevision - 1; revision >= 0 && openai.DependsOnRevision(err); revision-- {
+		loaded, err = Load(path, append([]string{fmt.Sprint(RevisionKey, "=", revision)}, overrides...)...)
+		if err == nil {
+			delete(loaded.IsOverriddenByKey, RevisionKey)
+			return loaded
+		}
+	}
+	return nil
+}
 
 // newAdapter checks the model settings that servers treat as opaque, such as prompt
 // templates. It returns nil unless the model's kind is openai.
@@ -35,6 +45,24 @@ func newAdapter(spec *pb.RunSpec) (*openai.Adapter, error) {
 		return nil, nil
 	}
 	return openai.NewAdapter(spec)
+}
+
+// ClearReachedDestinations prepares the agents of snapshot that edits move. With kind openai, one that has arrived in
+// an idle step still has its destination, and would walk back to it.
+func (edits *Edits) ClearReachedDestinations(spec *pb.RunSpec, snapshot world.SortedAgents) error {
+	adapter, err := newAdapter(spec)
+	if adapter == nil || edits == nil {
+		return err
+	}
+	for _, entry := range edits.entries {
+		if index, exists := snapshot.FindIndex(entry.ID); exists {
+			agent := &snapshot[index]
+			if entry.hasX && entry.Position.X != agent.Position.X || entry.hasY && entry.Position.Y != agent.Position.Y {
+				agent.Private = adapter.ClearReachedDestination(agent)
+			}
+		}
+	}
+	return nil
 }
 
 // FindUnusableAgent returns the index of the first agent from whose state the

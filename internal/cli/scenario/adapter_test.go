@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -66,5 +68,19 @@ func TestLoad_RefusesAConditionOnACSVCellUntilItsColumnIsJSON(t *testing.T) {
 	require.NoError(t, err)
 	for index, expected := range []string{"true", "false", "false", "0"} {
 		require.Equal(t, `{"sick":`+expected+"}", string(loaded.Agents[index].Private))
+	}
+}
+
+func TestEarlierRevisionLoadsWhatTheLatestRefuses(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "scenario.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(promptScenario), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "agents.jsonl"), []byte(openAIAgent), 0o600))
+	for prompt, expected := range map[string]int32{`{{printf "%d%%" 1.5}}`: 1, `{{if "no"}}a{{end}}`: 0} {
+		override := "model.openai.prompt=" + prompt
+		_, err := Load(path, override)
+		loaded := LoadWithEarlierRevision(err, path, override)
+		require.NotNil(t, loaded, err)
+		require.Equal(t, expected, loaded.Spec.Model.Openai.Revision)
 	}
 }

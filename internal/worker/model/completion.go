@@ -1,7 +1,6 @@
 package model
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -45,20 +44,17 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	received, failure := caller.postRequest(ctx, target, attempt, body, world.ComputeDigest(body))
 	if failure != nil {
 		if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
-			failure.Message = explainCompletionRefusal(target, failure) + failure.Message
+			failure.Message = pending.NumberError(explainCompletionRefusal(target, failure)+failure.Message, false)
 		}
 		if failure.MayBeBilled() {
 			failure.Usage = openai.ParseUsage(failure.Response)
 		}
 		return Result{}, failure
 	}
-	for _, key := range target.keys {
-		received.body = bytes.ReplaceAll(received.body, []byte(key), []byte(redactionMarker))
-	}
 	var result Result
 	var usage []world.Usage
+	var response []byte
 	attempt.runOnProcessor(func() {
-		var response []byte
 		response, usage, err = pending.BuildResponse(received.body, &target.prompts)
 		if err == nil {
 			result, err = ParseResponse(response, caller.rules, attempt.Request, caller.counterNames...)
@@ -68,7 +64,11 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		err = caller.resolveIDs(attempt, &result)
 	}
 	if err != nil {
-		return Result{}, classifyCompletionError(target, received, usage, err)
+		failure = classifyCompletionError(target, received, usage, err)
+		if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
+			failure.Message = pending.NumberError(failure.Message, response != nil)
+		}
+		return Result{}, failure
 	}
 	result.Usage = usage
 	return result, nil

@@ -68,6 +68,7 @@ func TestCompletion_RequestAndRecord(t *testing.T) {
 	require.Equal(t, 64, request.MaxCompletionTokens)
 	require.True(t, request.ResponseFormat.JSONSchema.Strict)
 	require.NotNil(t, request.Seed)
+	firstSeed := *request.Seed
 	require.Nil(t, request.Temperature)
 
 	spec.Model.Openai.StructuredOutput, spec.Model.Openai.Temperature = false, new(0.0)
@@ -85,7 +86,7 @@ func TestCompletion_RequestAndRecord(t *testing.T) {
 	require.NoError(t, err)
 	request = <-requests
 	require.NotContains(t, request.Messages[1].Content, "HTTP 400")
-	require.Nil(t, request.Seed)
+	require.Equal(t, &firstSeed, request.Seed)
 }
 
 // captureRequestBody returns the body that is sent with these settings.

@@ -2,7 +2,6 @@ package model
 
 import (
 	"cmp"
-	"encoding/base64"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -10,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -30,12 +28,6 @@ const (
 	baseURLVariable = "OPENAI_BASE_URL"
 	apiKeyVariable  = "OPENAI_API_KEY"
 )
-
-// Shorter credentials are not redacted from messages, where they would match by chance.
-const minSecretBytes = 4
-
-// placeholderKeyPattern matches keys such as EMPTY and anything, whose redaction would alter ordinary replies.
-var placeholderKeyPattern = regexp.MustCompile(`^(.{0,7}|[A-Za-z][a-z]{0,14}|[0-9]{0,15})$`)
 
 // reservedHeaders are set by the caller or by the HTTP transport.
 var reservedHeaders = []string{
@@ -72,8 +64,8 @@ type credentials struct {
 	isNamed bool
 	// secrets are redacted from messages, in case the service echoes them.
 	secrets []*regexp.Regexp
-	// keys are the secrets that are redacted from chat completions too.
-	keys []string
+	// keys are the secrets that are redacted from successful responses too.
+	keys []*regexp.Regexp
 }
 
 func newCredentials(address *url.URL, header http.Header) credentials {
@@ -83,11 +75,7 @@ func newCredentials(address *url.URL, header http.Header) credentials {
 	created.name = created.url.Scheme + "://" + created.url.Host
 	for name, values := range header {
 		for _, value := range values {
-			secret := value[strings.LastIndexByte(value, ' ')+1:] // without a scheme such as Bearer
-			created.addSecrets(secret)
-			if settings.IsCredentialName(name) && !placeholderKeyPattern.MatchString(secret) {
-				created.keys = append(created.keys, secret)
-			}
+			created.addHeaderSecrets(name, value)
 		}
 	}
 	ordinary := strings.Split(settings.RemoveCredentials(address).RawQuery, "&")
@@ -97,50 +85,13 @@ func newCredentials(address *url.URL, header http.Header) credentials {
 		}
 	}
 	if user := address.User; user != nil && header.Get("Authorization") == "" {
-		password, _ := user.Password()
-		encoded := base64.StdEncoding.EncodeToString([]byte(user.Username() + ":" + password))
-		created.header.Set("Authorization", "Basic "+encoded)
-		created.addSecrets(encoded, cmp.Or(password, user.Username()))
+		created.header.Set("Authorization", "Basic "+created.addUserSecrets(user))
+	}
+	// A call reports an invalid proxy setting.
+	if proxy, _ := httpTransport.Proxy(&http.Request{URL: created.url}); proxy != nil && proxy.User != nil {
+		created.addUserSecrets(proxy.User)
 	}
 	return created
-}
-
-// setName makes every part of the URL a secret.
-func (credentials *credentials) setName(name string) {
-	address := credentials.url
-	credentials.name, credentials.isNamed = "worker://"+name, true
-	credentials.addSecrets(address.Hostname())
-	credentials.addSecrets(strings.Split(address.Path, "/")...)
-	for parameter := range strings.SplitSeq(address.RawQuery, "&") {
-		credentials.addQuerySecret(parameter)
-	}
-}
-
-func (credentials *credentials) addQuerySecret(parameter string) {
-	value := parameter[strings.IndexByte(parameter, '=')+1:]
-	unescaped, _ := url.QueryUnescape(value) // empty if value is malformed
-	credentials.addSecrets(value, unescaped)
-}
-
-func (credentials *credentials) addSecrets(secrets ...string) {
-	for _, secret := range secrets {
-		if len(secret) >= minSecretBytes {
-			credentials.secrets = append(credentials.secrets, compileSecretPattern(secret))
-		}
-	}
-}
-
-// compileSecretPattern matches secret, also if its punctuation is escaped for JSON, a URL or HTML.
-func compileSecretPattern(secret string) *regexp.Regexp {
-	var pattern strings.Builder
-	for _, character := range secret {
-		if unicode.IsLetter(character) || unicode.IsDigit(character) {
-			pattern.WriteRune(character)
-		} else {
-			fmt.Fprintf(&pattern, `(?i:\\*\x{%[1]x}|\\+u%04[1]x|%%%02[1]x|&#?\w+;)`, character)
-		}
-	}
-	return regexp.MustCompile(pattern.String())
 }
 
 func (credentials credentials) hasSecret() bool {

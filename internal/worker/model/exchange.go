@@ -101,6 +101,7 @@ func (caller *Caller) postRequest(
 		err = fmt.Errorf("response exceeds %d bytes", maxResponseBytes)
 		return response{}, classifyBodyError(target, received, nil, err)
 	}
+	received.body = target.redactKeys(received.body)
 	return received, nil
 }
 

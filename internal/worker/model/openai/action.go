@@ -28,6 +28,7 @@ type replyFormat struct {
 	rules           world.Rules
 	maxIdleSteps    world.Step
 	maxMessageCount int
+	revision        int32
 }
 
 func (format replyFormat) allowsIdleSteps() bool { return format.maxIdleSteps > 0 }

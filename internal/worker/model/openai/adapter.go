@@ -52,7 +52,9 @@ func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 	options := spec.GetModel().GetOpenai()
 	prompt, promptError := parseTemplate("prompt", options.GetPrompt(), options.GetRevision())
 	systemPrompt, systemPromptError := parseTemplate("system_prompt", options.GetSystemPrompt(), options.GetRevision())
-	format := replyFormat{spec.GetRules(), world.Step(options.GetMaxIdleSteps()), int(options.GetMaxMessages())}
+	format := replyFormat{
+		spec.GetRules(), world.Step(options.GetMaxIdleSteps()), int(options.GetMaxMessages()), options.GetRevision(),
+	}
 	fixedFields, fieldError := buildFixedFields(options, format)
 	budgetError := validateBudget(spec.GetModel().GetBudget())
 	if err := cmp.Or(validateSettings(options), promptError, systemPromptError, fieldError, budgetError); err != nil {
@@ -128,11 +130,18 @@ func (adapter *Adapter) ValidateParamChanges(agent *world.Agent) error {
 	return nil
 }
 
+var errExcessMemories = errors.New("the first step would drop initial memories")
+
 // renderSamples renders request, and then the step after it, in which the agent has every kind of state.
 func (adapter *Adapter) renderSamples(request *world.Request) error {
 	state, err := parseAgentState(&request.Agent, adapter.rules)
 	if err != nil {
 		return err
+	}
+	if count, limit := len(state.private.Memories), int(adapter.settings.GetMaxMemories()); count > limit &&
+		adapter.spec.GetFirstStep() == 0 && adapter.revision >= 2 {
+		return fmt.Errorf("%w: it has %d, and model.openai.max_memories is %d; raise that, "+
+			"or keep lasting facts under another key", errExcessMemories, count, limit)
 	}
 	if err := adapter.renderSample(request, state); err != nil {
 		return err
@@ -149,11 +158,21 @@ func (adapter *Adapter) renderSamples(request *world.Request) error {
 	return errors.Join(publicError, privateError, adapter.renderSample(request, state))
 }
 
+// renderSample doubles the lists that are not empty while an index exceeds one, as those of a real input may be longer.
 func (adapter *Adapter) renderSample(request *world.Request, state *agentState) error {
-	_, _, err := adapter.renderMessages(request, state)
-	// A real input may have more neighbors or memories than the sample. Package template has no error values.
-	if err != nil && strings.Contains(err.Error(), "out of range") {
-		return nil
+	const maxDoublingCount = 6
+	request, state = new(*request), new(*state)
+	for range maxDoublingCount + 1 {
+		_, _, err := adapter.renderMessages(request, state)
+		if err == nil || !strings.Contains(err.Error(), "out of range") { // Package template has no error values.
+			return err
+		}
+		if len(request.Neighbors) == 0 {
+			break // The next sample has every list.
+		}
+		request.Neighbors, request.Inbox = slices.Repeat(request.Neighbors, 2), slices.Repeat(request.Inbox, 2)
+		memories := slices.Repeat(state.private.Memories, 2)
+		state.private.Memories = memories[:min(len(memories), int(adapter.settings.GetMaxMemories()))]
 	}
-	return err
+	return nil
 }

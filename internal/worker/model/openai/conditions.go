@@ -98,6 +98,34 @@ func compareValues(first, second any) (int, error) {
 	return order, nil
 }
 
+var (
+	// quantityPattern matches all but the letters before a text's first digit.
+	quantityPattern = regexp.MustCompile(`(?s)\d.*|\PL`)
+	// unorderedPattern matches the notations whose digits do not ascend with their value: a negative amount, a
+	// fraction, a date that ends with its year, an exponent, and a time of a 12-hour clock.
+	unorderedPattern = regexp.MustCompile(`(?i)^(\D*[^\pL\d])?[-−–(]\D{0,4}\d|\d-$|^\D*\d{1,3}/\d|` +
+		`^\D*\d\d?([-. ]+(\d\d?|\pL+))?[-., ]+\d{4}\b|^\D*\d\d?[-.]\w+[-.]\d|\de[-+]?\d|\d\s*[ap]\.?m\b`)
+)
+
+// compareUnambiguously also refuses two texts whose order depends on numbers, unless they have one notation in which
+// the order of the digits is that of the values.
+func compareUnambiguously(first, second any) (int, error) {
+	order, err := compareValues(first, second)
+	firstText, _ := first.(string)
+	secondText, _ := second.(string)
+	if _, isNumber := parseNumber(first); isNumber || order == 0 ||
+		!digitsPattern.MatchString(firstText) || !digitsPattern.MatchString(secondText) ||
+		quantityPattern.ReplaceAllString(firstText, "") != quantityPattern.ReplaceAllString(secondText, "") {
+		return order, err
+	}
+	if digitsPattern.ReplaceAllString(firstText, "0") != digitsPattern.ReplaceAllString(secondText, "0") ||
+		unorderedPattern.MatchString(firstText) || unorderedPattern.MatchString(secondText) {
+		return 0, fmt.Errorf("%w: cannot compare %.64q with %.64q, whose order as text may not be that of their "+
+			"values; write them as plain numbers, or as in 2030-12-31 17:00", ErrAmbiguousText, firstText, secondText)
+	}
+	return order, nil
+}
+
 // padDigits gives all integers in text one width, so that their order as text is their order by value.
 func padDigits(text string) string {
 	return digitsPattern.ReplaceAllStringFunc(text, func(digits string) string { return fmt.Sprintf("%020s", digits) })
@@ -124,4 +152,21 @@ func isEqual(first, second any) bool {
 	default:
 		return firstText == secondText
 	}
+}
+
+// isEqualAsBoolean also treats the numbers 1 and 0, and the string "on", as spellings of a boolean.
+func isEqualAsBoolean(first, second any) bool {
+	if _, isBoolean := first.(bool); isBoolean {
+		first, second = second, first
+	}
+	converted, _ := convertValue(first)
+	if expected, isBoolean := second.(bool); isBoolean {
+		if parsed, isNumber := parseNumber(converted); isNumber {
+			return expected && parsed.getFloat() == 1 || !expected && parsed.getFloat() == 0
+		}
+		if text, _ := converted.(string); strings.EqualFold(strings.TrimSpace(text), "on") {
+			return expected
+		}
+	}
+	return isEqual(first, second)
 }

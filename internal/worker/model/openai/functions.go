@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"text/template"
@@ -20,7 +21,6 @@ var templateFunctions = template.FuncMap{
 	"html":     bindPrinter(template.HTMLEscaper),
 	"js":       bindPrinter(template.JSEscaper),
 	"urlquery": bindPrinter(template.URLQueryEscaper),
-	"printf":   printFormatted,
 
 	// instrumentList inserts these, and checkCondition.
 	"printValue": printValue, "convertKey": convertKey,
@@ -115,15 +115,31 @@ func bindPrinter(printer func(...any) string) func(...any) (string, error) {
 	}
 }
 
+var errUnsuitableFormat = errors.New("the format does not suit its arguments")
+
 func printFormatted(formatValue any, values ...any) (string, error) {
 	format := fmt.Sprint(formatValue) // a string or a freeText
 	const errorMarker = "%!"          // begins what package fmt prints for a verb that does not suit its operand
 	text, err := bindPrinter(func(values ...any) string { return fmt.Sprintf(format, values...) })(values...)
 	if strings.Contains(text, errorMarker) && !strings.Contains(format, "%%") &&
 		!strings.Contains(fmt.Sprint(values...), "%") {
-		return "", fmt.Errorf("the format does not suit its arguments: %.200s", text)
+		return "", fmt.Errorf("%w: %.200s", errUnsuitableFormat, text)
 	}
 	return text, err
+}
+
+// printChecked first formats without any literal '%', in whose presence printFormatted recognizes no error.
+func printChecked(format any, values ...any) (string, error) {
+	probes := slices.Clone(values)
+	for index, value := range values {
+		if converted, _ := convertValue(value); reflect.ValueOf(converted).Kind() == reflect.String {
+			probes[index] = strings.ReplaceAll(fmt.Sprint(converted), "%", "")
+		}
+	}
+	if _, err := printFormatted(strings.ReplaceAll(fmt.Sprint(format), "%%", ""), probes...); err != nil {
+		return "", err
+	}
+	return printFormatted(format, values...)
 }
 
 // number is a number that suits the integer, floating-point and string verbs of package fmt.

@@ -39,7 +39,7 @@ func (state *agentState) planIdlePeriod(waitStepCount world.Step, format replyFo
 	var path [][2]int32
 	if destination := state.private.Destination; destination != nil && format.rules.MaxSpeed > 0 {
 		for position := state.position; point(position) != *destination && len(path) < int(format.maxIdleSteps); {
-			position = moveToward(position, world.Position(*destination), format.rules)
+			position = format.computeMove(position, *destination)
 			path = append(path, [2]int32{position.X, position.Y})
 		}
 	}
@@ -47,8 +47,19 @@ func (state *agentState) planIdlePeriod(waitStepCount world.Step, format replyFo
 }
 
 // clearReachedDestination also covers an arrival in an idle step, which cannot change private.
-func (state *agentState) clearReachedDestination() {
+func (state *agentState) clearReachedDestination() (isCleared bool) {
 	if destination := state.private.Destination; destination != nil && *destination == point(state.position) {
-		state.private.Destination = nil
+		state.private.Destination, isCleared = nil, true
 	}
+	return isCleared
+}
+
+// ClearReachedDestination returns the private value of agent without a destination that equals its position.
+func (adapter *Adapter) ClearReachedDestination(agent *world.Agent) []byte {
+	state, err := parseAgentState(agent, adapter.rules)
+	if adapter.revision < 2 || err != nil || !state.clearReachedDestination() {
+		return agent.Private
+	}
+	private, _ := json.Marshal(state.private, jsonOptions) // The value has just been decoded.
+	return private
 }

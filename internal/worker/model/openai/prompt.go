@@ -69,9 +69,15 @@ func parseTemplate(name, text string, revision int32) (*template.Template, error
 	return parsed, nil
 }
 
-func newPromptNeighbor(agent *world.Agent) promptNeighbor {
+func (adapter *Adapter) newPromptNeighbor(agent *world.Agent) promptNeighbor {
 	public := decodeObject(agent.Public)
 	says, _ := public["says"].(freeText)
+	if adapter.revision >= 2 { // An agent that has never spoken has not saved the key.
+		if public == nil {
+			public = map[string]any{}
+		}
+		public["says"] = says
+	}
 	return promptNeighbor{ID: freeText(agent.ID), X: agent.Position.X, Y: agent.Position.Y, Says: says, Public: public}
 }
 
@@ -84,13 +90,13 @@ func (adapter *Adapter) renderMessages(
 		Params: decodeValue([]byte(request.Params)),
 		World:  promptWorld{rules.Width, rules.Height, rules.Radius, rules.MaxSpeed},
 		Agent: promptAgent{
-			promptNeighbor: newPromptNeighbor(&request.Agent), Private: decodeObject(request.Agent.Private),
+			promptNeighbor: adapter.newPromptNeighbor(&request.Agent), Private: decodeObject(request.Agent.Private),
 		},
 		Memories: append([]memory{}, state.private.Memories...), Destination: state.private.Destination,
 		Neighbors: make([]promptNeighbor, len(request.Neighbors)),
 	}
 	for index := range request.Neighbors {
-		data.Neighbors[index] = newPromptNeighbor(&request.Neighbors[index])
+		data.Neighbors[index] = adapter.newPromptNeighbor(&request.Neighbors[index])
 	}
 	adapter.addEffects(data, request)
 	var system, user messageBuffer

@@ -37,6 +37,14 @@ var (
 	keyPattern = regexp.MustCompile(`(?im)(["']|^\W*)(say|destination|remember|wait|send)["'*]*\s*[:=]`)
 	// draftLabelPattern matches a last line that is only a label of reasoning.
 	draftLabelPattern = regexp.MustCompile(`(?im)^[^\pL\n]*(draft|example|` + reasoningNames + `)\PL*\z`)
+	// draftPhrasePattern matches a last line that introduces a draft in several words, unless it has finalPattern.
+	draftPhrasePattern = regexp.MustCompile(
+		`(?i)\b(?:drafts?|examples?|for instance|e\.g|tentative(?:ly)?|preliminary|first (?:attempt|idea|try))\b` +
+			`[^\n]*[:：]\PL*\z`)
+	finalPattern = regexp.MustCompile(`(?i)\bfinal`)
+	// withdrawalPattern matches a line that takes back what precedes it.
+	withdrawalPattern = regexp.MustCompile(
+		`(?im)^\PL*(?:(?:(?:but )?wait|no|hmm+)\s*[,.!…—]|actually\b|on second thought|(?:scratch|ignore|disregard) th)`)
 	// The object is inside a sentence if its line continues with continuationPattern, or if a word
 	// directly precedes it and more words follow.
 	continuationPattern = regexp.MustCompile(`^[ \t]*(\p{Ll}|[,;?…，？]|\.\.)`)
@@ -177,6 +185,10 @@ func checkProse(before, after string, format replyFormat) error {
 	}
 	if label := draftLabelPattern.FindStringSubmatch(before); label != nil {
 		return fmt.Errorf("the JSON object is labeled %.64q, so it may not be the final action", label[1])
+	}
+	if phrase := draftPhrasePattern.FindString(before); format.revision >= 2 &&
+		(phrase != "" && !finalPattern.MatchString(phrase) || withdrawalPattern.MatchString(after)) {
+		return errors.New("the text around the JSON object suggests a draft; reply with only the final action")
 	}
 	if continuationPattern.MatchString(after) || lastWordPattern.MatchString(before) && wordPattern.MatchString(after) {
 		return errors.New("the JSON object is inside a sentence, so it may not be the final action")

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
@@ -111,6 +110,8 @@ type PendingStep struct {
 	step         world.Step
 	state        *agentState
 	promptBounds tokenBounds
+	// rejectedCount is the number of earlier replies in the series of this attempt.
+	rejectedCount int
 }
 
 // BuildRequest returns the body of the completion request, which depends only on
@@ -120,14 +121,16 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	if err != nil {
 		return nil, nil, err
 	}
-	if adapter.allowsIdleSteps() {
-		state.clearReachedDestination()
+	if adapter.allowsIdleSteps() && state.clearReachedDestination() {
+		request = new(*request)
+		request.Agent.Private = adapter.ClearReachedDestination(&request.Agent)
 	}
 	systemText, userText, err := adapter.renderMessages(request, state)
 	if err != nil {
 		return nil, nil, err
 	}
-	if cause, isReplyError := strings.CutPrefix(previousError, replyErrorPrefix); isReplyError {
+	rejectedCount, cause := parseReplyError(previousError)
+	if rejectedCount > 0 {
 		userText += "\n\nYour previous reply was rejected: " + cause
 	}
 	fields := completionRequest{FixedFields: adapter.fixedFields}
@@ -137,15 +140,11 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	} else {
 		fields.Messages = []message{{role, systemText}, {"user", userText}}
 	}
-	// A retry has no seed, which would reproduce the rejected reply.
-	if previousError == "" && !slices.Contains(adapter.settings.GetOmitFields(), "seed") {
-		hash := xxhash.Sum64(fmt.Appendf(nil, "%d %d %s", request.Seed, request.Step, request.Agent.ID))
-		fields.Seed = new(hash >> 33) // 31 bits suit every server's seed type
-	}
+	fields.Seed = adapter.deriveSeed(request, rejectedCount)
 	if adapter.settings.GetPromptCacheKey() {
 		// A key has at most 64 characters. It omits the run's id, so that a fork finds the prefixes of its origin.
 		fields.PromptCacheKey = fmt.Sprintf("outstep-%016x", xxhash.Sum64String(request.Agent.ID))
 	}
 	body, err := json.Marshal(fields, jsonOptions)
-	return body, &PendingStep{adapter, request.Step, state, computeTokenBounds(systemText, userText)}, err
+	return body, &PendingStep{adapter, request.Step, state, computeTokenBounds(systemText, userText), rejectedCount}, err
 }

@@ -13,11 +13,22 @@ import (
 //
 //	0: A memory is dropped for each new one. Templates treat every string as text.
 //	1: Memories are dropped in batches. Templates read strings as conditions.go describes.
-const LatestRevision = 1
+//	2: The retry of a rejected reply has a seed. Templates use compareUnambiguously, isEqualAsBoolean and
+//	   printChecked. More labels mark a draft. Silence leaves public unchanged. Excess initial memories are refused.
+//	   Agents walk as moveAlongRay describes, and no prompt or edit revives a reached destination.
+const LatestRevision = 2
 
-// buildConditionFunctions returns the template functions that test and compare values.
+// DependsOnRevision reports whether an earlier revision may allow the scenario that err refuses.
+func DependsOnRevision(err error) bool {
+	return errors.Is(err, ErrAmbiguousText) || errors.Is(err, errUnsuitableFormat) || errors.Is(err, errExcessMemories)
+}
+
+// buildConditionFunctions returns the template functions that depend on the revision.
 func buildConditionFunctions(revision int32) template.FuncMap {
-	compare, equals, check := compareValues, isEqual, checkCondition
+	compare, equals, check, printf := compareUnambiguously, isEqualAsBoolean, checkCondition, printChecked
+	if revision < 2 {
+		compare, equals, printf = compareValues, isEqual, printFormatted
+	}
 	if revision == 0 {
 		compare, equals = compareByType, isEqualByType
 		check = func(_ string, value any) (any, error) { return value, nil }
@@ -30,6 +41,7 @@ func buildConditionFunctions(revision int32) template.FuncMap {
 	}
 	return template.FuncMap{
 		"checkCondition": check,
+		"printf":         printf,
 		"eq": func(value, first any, others ...any) bool {
 			return slices.ContainsFunc(append(others, first), func(other any) bool { return equals(value, other) })
 		},

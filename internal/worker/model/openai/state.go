@@ -41,6 +41,8 @@ type agentState struct {
 	private  privateState
 	idle     idlePeriod
 	send     []sentMessage
+	// keepsPublic omits public from the response, since encoding it again could change its bytes and wake the neighbors.
+	keepsPublic bool
 }
 
 // parseAgentState refuses any value under one of the adapter's keys that encodeResponse would not write back whole.
@@ -75,6 +77,7 @@ func parseMemories(value jsontext.Value) (memories []memory, err error) {
 }
 
 func (adapter *Adapter) applyAction(state *agentState, action action, step world.Step) {
+	state.keepsPublic = adapter.revision >= 2 && state.public.Says == action.say
 	state.public.Says, state.send = action.say, action.send
 	private := &state.private
 	if action.remember != "" {
@@ -85,7 +88,7 @@ func (adapter *Adapter) applyAction(state *agentState, action action, step world
 		private.Destination = action.destination
 	}
 	if private.Destination != nil {
-		state.position = moveToward(state.position, world.Position(*private.Destination), adapter.rules)
+		state.position = adapter.computeMove(state.position, *private.Destination)
 		state.clearReachedDestination()
 	}
 }
@@ -93,6 +96,9 @@ func (adapter *Adapter) applyAction(state *agentState, action action, step world
 func (state *agentState) encodeResponse(saved output) ([]byte, error) {
 	response := map[string]any{
 		"x": state.position.X, "y": state.position.Y, "public": state.public, "private": state.private, "output": saved,
+	}
+	if state.keepsPublic {
+		delete(response, "public")
 	}
 	if state.idle.StepCount > 0 {
 		response["idle"] = state.idle

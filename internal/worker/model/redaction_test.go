@@ -1,0 +1,51 @@
+package model
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+func TestRedaction_KeepsTheValueOfAHeaderThatIsNoKey(t *testing.T) {
+	const speech = "Welcome to the Stoke-on-Trent-festival-2030, Mr McAllister."
+	spec, _ := startCompletionService(t, `{"say":"`+speech+`"}`)
+	for _, header := range []string{
+		"X-Session-Name: Stoke-on-Trent-festival-2030", "X-Author: McAllister", "X-Cache-Key: Stoke-on-Trent",
+		"X-Passenger: Mr McAllister", "Cookie: town=Stoke-on-Trent; session=McAllister",
+	} {
+		caller := newTestCaller(t, spec, environment{urlVariable: spec.Model.Urls[0], headersVariable: header})
+		result, err := caller.Call(t.Context(), newTestAttempt())
+		require.NoError(t, err)
+		assert.Equal(t, `{"says":"`+speech+`"}`, string(result.Public), header)
+	}
+}
+
+func TestRedaction_RemovesEveryFormOfKeyFromRecordsAndErrors(t *testing.T) {
+	const key, escapedKey, echoed = "sk-4f9d8e/7c6b5a", "sk-4f9d8e%2F7c6b5a", `sk-4f9d8e\/7c6b5a`
+	completionSpec, _ := startCompletionService(t, `{"say":"`+echoed+`"}`)
+	for _, spec := range []*pb.RunSpec{
+		completionSpec, newTestSpec(startFixedService(t, 200, `{"output":"`+echoed+`"}`)),
+		newTestSpec(startFixedService(t, 403, echoed)),
+	} {
+		address := spec.Model.Urls[0]
+		for _, variables := range []environment{
+			{urlVariable: address, headersVariable: "Cookie: sid=" + key + "; region=eu"},
+			{urlVariable: address, headersVariable: "X-Gateway-Key: " + key},
+			{urlVariable: address, headersVariable: "Authorization: Bearer " + key},
+			{urlVariable: address + "?key=" + escapedKey},
+			{urlVariable: strings.Replace(address, "//", "//"+escapedKey+":x@", 1)},
+		} {
+			result, err := newTestCaller(t, spec, variables).Call(t.Context(), newTestAttempt())
+			text := string(result.Public) + string(result.Output)
+			if err != nil {
+				text = err.Error()
+			}
+			assert.Contains(t, text, redactionMarker, variables)
+			assert.NotContains(t, text, "7c6b5a", variables)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# The value of an ordinary header became [redacted] in saved speech
+
+**Found.** A model tester of model calls sent `X-Author: McAllister`, and agents who said that name were saved with `[redacted]`.
+
+**Cause.** Any header whose name contained a fragment such as "auth" or "session" counted as a key.
+
+**Fix.** A response is altered only for a name that can mean nothing else, or for such a fragment together with a value that looks
+generated. Errors still hide every header value. The rule depends on the environment of a worker, not on the run, so it needs no
+revision.
+
+**Test.** `TestRedaction_KeepsTheValueOfAHeaderThatIsNoKey`.
