@@ -57,7 +57,8 @@ func (edits *Edits) ClearReachedDestinations(spec *pb.RunSpec, snapshot world.So
 	for _, entry := range edits.entries {
 		if index, exists := snapshot.FindIndex(entry.ID); exists {
 			agent := &snapshot[index]
-			if entry.hasX && entry.Position.X != agent.Position.X || entry.hasY && entry.Position.Y != agent.Position.Y {
+			if entry.hasX && entry.Position.X != agent.Position.X ||
+				entry.hasY && entry.Position.Y != agent.Position.Y {
 				agent.Private = adapter.ClearReachedDestination(agent)
 			}
 		}

@@ -81,7 +81,7 @@ func (source *source) parseText(text []byte) error {
 		if !jsontext.Value(text).IsValid() {
 			character, _ := utf8.DecodeRune(text[index:])
 			return source.newError(1+bytes.Count(text[:index], []byte("\n")), "",
-				`YAML reads the character %U as a line break; remove it, or write \u%04[1]x in double quotes`, character)
+				`YAML reads %U as a line break; remove it, or write \u%04[1]x in double quotes`, character)
 		}
 		text = []byte(lineBreakEscaper.Replace(string(text)))
 	}

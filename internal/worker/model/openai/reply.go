@@ -44,7 +44,8 @@ var (
 	finalPattern = regexp.MustCompile(`(?i)\bfinal`)
 	// withdrawalPattern matches a line that takes back what precedes it.
 	withdrawalPattern = regexp.MustCompile(
-		`(?im)^\PL*(?:(?:(?:but )?wait|no|hmm+)\s*[,.!…—]|actually\b|on second thought|(?:scratch|ignore|disregard) th)`)
+		`(?im)^\PL*(?:(?:(?:but )?wait|no|hmm+)\s*[,.!…—]|actually\b|on second thought|` +
+			`(?:scratch|ignore|disregard) th)`)
 	// The object is inside a sentence if its line continues with continuationPattern, or if a word
 	// directly precedes it and more words follow.
 	continuationPattern = regexp.MustCompile(`^[ \t]*(\p{Ll}|[,;?…，？]|\.\.)`)

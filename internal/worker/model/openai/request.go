@@ -146,5 +146,6 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 		fields.PromptCacheKey = fmt.Sprintf("outstep-%016x", xxhash.Sum64String(request.Agent.ID))
 	}
 	body, err := json.Marshal(fields, jsonOptions)
-	return body, &PendingStep{adapter, request.Step, state, computeTokenBounds(systemText, userText), rejectedCount}, err
+	promptBounds := computeTokenBounds(systemText, userText)
+	return body, &PendingStep{adapter, request.Step, state, promptBounds, rejectedCount}, err
 }

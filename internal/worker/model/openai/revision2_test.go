@@ -31,7 +31,7 @@ func TestTemplate_OrdersTextsWithNumbersOnlyInOneAscendingNotation(t *testing.T)
 }
 
 func TestTemplate_ComparesABooleanWithANumber(t *testing.T) {
-	prompt, err := renderPrompt(t, `{{eq 1 true}} {{eq false .zero}} {{eq "On" true}} {{ne 1.0 true}} {{eq .nine true}}`)
+	prompt, err := renderPrompt(t, `{{eq 1 true}} {{eq false .zero}} {{eq "On" true}} {{ne 1.0 true}} {{eq 9 true}}`)
 	require.NoError(t, err)
 	require.Equal(t, "true true true false false", prompt)
 }

@@ -41,7 +41,7 @@ type agentState struct {
 	private  privateState
 	idle     idlePeriod
 	send     []sentMessage
-	// keepsPublic omits public from the response, since encoding it again could change its bytes and wake the neighbors.
+	// keepsPublic omits public from the response, since a new encoding could differ and wake the neighbors.
 	keepsPublic bool
 }
 
