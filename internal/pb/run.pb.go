@@ -995,6 +995,8 @@ type RunSpec struct {
 	ParamChanges []*ParamChange `protobuf:"bytes,15,rep,name=param_changes,json=paramChanges,proto3" json:"param_changes,omitempty"`
 	// In a fork, the totals of up to 63 steps of its origin, each a world.Counters. The last is that of first_step - 1.
 	EarlierTotals [][]byte `protobuf:"bytes,16,rep,name=earlier_totals,json=earlierTotals,proto3" json:"earlier_totals,omitempty"`
+	// Unset if the run is no fork, or its origin is unknown. No request depends on it.
+	Origin        *ForkOrigin `protobuf:"bytes,32,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1157,84 @@ func (x *RunSpec) GetEarlierTotals() [][]byte {
 	return nil
 }
 
+func (x *RunSpec) GetOrigin() *ForkOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// ForkOrigin describes the source of a fork's initial states.
+type ForkOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The origin's status had these values when the states were read.
+	Uid      string `protobuf:"bytes,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	RewindId string `protobuf:"bytes,3,opt,name=rewind_id,json=rewindId,proto3" json:"rewind_id,omitempty"`
+	// SHA-256 of the edits, or empty without any.
+	EditsDigest   []byte `protobuf:"bytes,4,opt,name=edits_digest,json=editsDigest,proto3" json:"edits_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForkOrigin) Reset() {
+	*x = ForkOrigin{}
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForkOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForkOrigin) ProtoMessage() {}
+
+func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForkOrigin.ProtoReflect.Descriptor instead.
+func (*ForkOrigin) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ForkOrigin) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *ForkOrigin) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
+}
+
+func (x *ForkOrigin) GetRewindId() string {
+	if x != nil {
+		return x.RewindId
+	}
+	return ""
+}
+
+func (x *ForkOrigin) GetEditsDigest() []byte {
+	if x != nil {
+		return x.EditsDigest
+	}
+	return nil
+}
+
 // ParamChange replaces RunSpec.params in the requests of a step and of later ones.
 type ParamChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1166,7 +1246,7 @@ type ParamChange struct {
 
 func (x *ParamChange) Reset() {
 	*x = ParamChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1258,7 @@ func (x *ParamChange) String() string {
 func (*ParamChange) ProtoMessage() {}
 
 func (x *ParamChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1271,7 @@ func (x *ParamChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParamChange.ProtoReflect.Descriptor instead.
 func (*ParamChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ParamChange) GetStep() int32 {
@@ -1238,7 +1318,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1330,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1343,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -1481,7 +1561,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12'\n" +
-	"\x0fprevious_digest\x18\x04 \x01(\x06R\x0epreviousDigest\"\xca\x04\n" +
+	"\x0fprevious_digest\x18\x04 \x01(\x06R\x0epreviousDigest\"\xfa\x04\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +
@@ -1504,7 +1584,14 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\tlookahead\x18\r \x01(\x05R\tlookahead\x12#\n" +
 	"\rcounter_names\x18\x0e \x03(\tR\fcounterNames\x12<\n" +
 	"\rparam_changes\x18\x0f \x03(\v2\x17.outstep.v1.ParamChangeR\fparamChanges\x12%\n" +
-	"\x0eearlier_totals\x18\x10 \x03(\fR\rearlierTotals\"9\n" +
+	"\x0eearlier_totals\x18\x10 \x03(\fR\rearlierTotals\x12.\n" +
+	"\x06origin\x18  \x01(\v2\x16.outstep.v1.ForkOriginR\x06origin\"p\n" +
+	"\n" +
+	"ForkOrigin\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\x12\x1b\n" +
+	"\trewind_id\x18\x03 \x01(\tR\brewindId\x12!\n" +
+	"\fedits_digest\x18\x04 \x01(\fR\veditsDigest\"9\n" +
 	"\vParamChange\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x16\n" +
 	"\x06params\x18\x02 \x01(\tR\x06params\"\xe4\a\n" +
@@ -1566,7 +1653,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
@@ -1581,55 +1668,57 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(*CostSample)(nil),          // 10: outstep.v1.CostSample
 	(*ModelChange)(nil),         // 11: outstep.v1.ModelChange
 	(*RunSpec)(nil),             // 12: outstep.v1.RunSpec
-	(*ParamChange)(nil),         // 13: outstep.v1.ParamChange
-	(*Model)(nil),               // 14: outstep.v1.Model
-	nil,                         // 15: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 16: outstep.v1.Reruns.UsageEntry
-	nil,                         // 17: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 18: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 19: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 20: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 21: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 22: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 23: outstep.v1.Model.BudgetEntry
-	nil,                         // 24: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 25: outstep.v1.Model.MaxUsagePerCallEntry
-	(*OpenAI)(nil),              // 26: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 27: google.protobuf.Duration
+	(*ForkOrigin)(nil),          // 13: outstep.v1.ForkOrigin
+	(*ParamChange)(nil),         // 14: outstep.v1.ParamChange
+	(*Model)(nil),               // 15: outstep.v1.Model
+	nil,                         // 16: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 17: outstep.v1.Reruns.UsageEntry
+	nil,                         // 18: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 19: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 20: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 21: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 22: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 23: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 24: outstep.v1.Model.BudgetEntry
+	nil,                         // 25: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 26: outstep.v1.Model.MaxUsagePerCallEntry
+	(*OpenAI)(nil),              // 27: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 28: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
 	12, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
 	11, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	15, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	16, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	8,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	6,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	16, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	17, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	18, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	19, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	20, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	21, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	22, // 12: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	17, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	18, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	19, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	20, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	21, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	22, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	23, // 12: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
 	1,  // 13: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	14, // 14: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	13, // 15: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
-	2,  // 16: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	26, // 17: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	27, // 18: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	27, // 19: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	23, // 20: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	24, // 21: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	25, // 22: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	3,  // 23: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	7,  // 24: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	10, // 25: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	9,  // 26: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	15, // 14: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	14, // 15: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	13, // 16: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
+	2,  // 17: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	27, // 18: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	28, // 19: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	28, // 20: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	24, // 21: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	25, // 22: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	26, // 23: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	3,  // 24: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	7,  // 25: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	10, // 26: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	9,  // 27: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -1645,7 +1734,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
