@@ -1475,10 +1475,12 @@ func (x *GetLiveMapRequest) GetRunUid() uint64 {
 // LiveMap holds each agent's latest saved position, in id order. It mixes
 // steps, and exists only while the run is running or paused.
 type LiveMap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	X             []int32                `protobuf:"varint,1,rep,packed,name=x,proto3" json:"x,omitempty"`
-	Y             []int32                `protobuf:"varint,2,rep,packed,name=y,proto3" json:"y,omitempty"`
-	Clocks        []int32                `protobuf:"varint,3,rep,packed,name=clocks,proto3" json:"clocks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	X      []int32                `protobuf:"varint,1,rep,packed,name=x,proto3" json:"x,omitempty"`
+	Y      []int32                `protobuf:"varint,2,rep,packed,name=y,proto3" json:"y,omitempty"`
+	Clocks []int32                `protobuf:"varint,3,rep,packed,name=clocks,proto3" json:"clocks,omitempty"`
+	// By agent index, for the agents that are in a room.
+	Rooms         map[int32][]byte `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1530,6 +1532,13 @@ func (x *LiveMap) GetY() []int32 {
 func (x *LiveMap) GetClocks() []int32 {
 	if x != nil {
 		return x.Clocks
+	}
+	return nil
+}
+
+func (x *LiveMap) GetRooms() map[int32][]byte {
+	if x != nil {
+		return x.Rooms
 	}
 	return nil
 }
@@ -1763,11 +1772,16 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\vExplanation\x12,\n" +
 	"\x05chain\x18\x01 \x03(\v2\x16.outstep.v1.StepStatusR\x05chain\",\n" +
 	"\x11GetLiveMapRequest\x12\x17\n" +
-	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\"=\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\"\xad\x01\n" +
 	"\aLiveMap\x12\f\n" +
 	"\x01x\x18\x01 \x03(\x05R\x01x\x12\f\n" +
 	"\x01y\x18\x02 \x03(\x05R\x01y\x12\x16\n" +
-	"\x06clocks\x18\x03 \x03(\x05R\x06clocks\"3\n" +
+	"\x06clocks\x18\x03 \x03(\x05R\x06clocks\x124\n" +
+	"\x05rooms\x18\x04 \x03(\v2\x1e.outstep.v1.LiveMap.RoomsEntryR\x05rooms\x1a8\n" +
+	"\n" +
+	"RoomsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"3\n" +
 	"\x12FindWorkersRequest\x12\x1d\n" +
 	"\n" +
 	"worker_ids\x18\x01 \x03(\x06R\tworkerIds\"`\n" +
@@ -1795,7 +1809,7 @@ func file_outstep_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(RunAction)(0),                   // 0: outstep.v1.RunAction
 	(*SubmitRequest)(nil),            // 1: outstep.v1.SubmitRequest
@@ -1820,35 +1834,37 @@ var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(*FindWorkersRequest)(nil),       // 20: outstep.v1.FindWorkersRequest
 	(*WorkerPresence)(nil),           // 21: outstep.v1.WorkerPresence
 	nil,                              // 22: outstep.v1.SettleRerunRequest.UsageEntry
-	(*RunSpec)(nil),                  // 23: outstep.v1.RunSpec
-	(*Message)(nil),                  // 24: outstep.v1.Message
-	(*ControlCondition)(nil),         // 25: outstep.v1.ControlCondition
-	(*Run)(nil),                      // 26: outstep.v1.Run
-	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
+	nil,                              // 23: outstep.v1.LiveMap.RoomsEntry
+	(*RunSpec)(nil),                  // 24: outstep.v1.RunSpec
+	(*Message)(nil),                  // 25: outstep.v1.Message
+	(*ControlCondition)(nil),         // 26: outstep.v1.ControlCondition
+	(*Run)(nil),                      // 27: outstep.v1.Run
+	(*durationpb.Duration)(nil),      // 28: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
-	23, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
+	24, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
 	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
-	24, // 2: outstep.v1.SubmitRequest.carried_messages:type_name -> outstep.v1.Message
-	25, // 3: outstep.v1.SubmitRequest.condition:type_name -> outstep.v1.ControlCondition
-	26, // 4: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
+	25, // 2: outstep.v1.SubmitRequest.carried_messages:type_name -> outstep.v1.Message
+	26, // 3: outstep.v1.SubmitRequest.condition:type_name -> outstep.v1.ControlCondition
+	27, // 4: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
 	22, // 5: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
 	0,  // 6: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
-	25, // 7: outstep.v1.ControlRunRequest.condition:type_name -> outstep.v1.ControlCondition
-	25, // 8: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
+	26, // 7: outstep.v1.ControlRunRequest.condition:type_name -> outstep.v1.ControlCondition
+	26, // 8: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
 	14, // 9: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
-	27, // 10: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	28, // 10: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
 	15, // 11: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
 	13, // 12: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
-	27, // 13: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
-	27, // 14: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	27, // 15: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
+	28, // 13: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
+	28, // 14: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	28, // 15: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
 	15, // 16: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	23, // 17: outstep.v1.LiveMap.rooms:type_name -> outstep.v1.LiveMap.RoomsEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_coordinator_proto_init() }
@@ -1864,7 +1880,7 @@ func file_outstep_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_coordinator_proto_rawDesc), len(file_outstep_v1_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,7 +105,7 @@ func (run *activeRun) getStepStatus(now time.Duration, agent world.AgentIndex) d
 	}
 }
 
-// GetLiveMap returns the latest saved position and clock of up to maxCount agents, from firstAgent on.
+// GetLiveMap returns the latest saved position, room and clock of up to maxCount agents, from firstAgent on.
 func (core *Core) GetLiveMap(uid world.RunUID, firstAgent world.AgentIndex, maxCount int) (*pb.LiveMap, error) {
 	run, err := core.getLoadedRun(uid)
 	if err != nil {
@@ -113,7 +113,13 @@ func (core *Core) GetLiveMap(uid world.RunUID, firstAgent world.AgentIndex, maxC
 	}
 	count := min(maxCount, len(run.load.ids)-int(firstAgent))
 	liveMap := &pb.LiveMap{X: make([]int32, count), Y: make([]int32, count), Clocks: make([]int32, count)}
+	liveMap.Rooms = map[int32][]byte{}
 	for index := range world.AgentIndex(count) {
+		if agents := run.load.values.remote.agents; agents != nil {
+			if room, _, _ := agents[firstAgent+index].attributes.Split(); room != nil {
+				liveMap.Rooms[int32(firstAgent+index)] = room
+			}
+		}
 		position, clock := run.getSavedPosition(firstAgent + index)
 		liveMap.X[index], liveMap.Y[index], liveMap.Clocks[index] = position.X, position.Y, int32(clock)
 	}

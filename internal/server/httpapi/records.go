@@ -230,7 +230,11 @@ func (handler *handler) writeLiveMap(ctx context.Context, run *pb.Run, output io
 	if err != nil {
 		return err
 	}
-	return encodeJSON(output, &api.Map{X: live.GetX(), Y: live.GetY(), Clocks: live.GetClocks()})
+	rooms := map[world.AgentIndex]string{}
+	for agent, room := range live.GetRooms() {
+		rooms[world.AgentIndex(agent)] = string(room)
+	}
+	return encodeJSON(output, &api.Map{X: live.GetX(), Y: live.GetY(), Clocks: live.GetClocks(), Rooms: rooms})
 }
 
 // readSavedMap takes an empty stepText for the lowest clock.

@@ -139,7 +139,7 @@ func (segment *segment) isComplete(record *world.Record) bool {
 }
 
 func (segment *segment) needsSource(record *world.Record) bool {
-	return segment.isResolved(record.Step) && record.IsSpan() && (segment.AsStored || !segment.OmitPublic)
+	return segment.isResolved(record.Step) && record.IsSpan()
 }
 
 func (segment *segment) needsPrivate(record *world.Record) bool {
