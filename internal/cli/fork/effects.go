@@ -19,7 +19,7 @@ func (snapshot *Snapshot) mayHaveEffects() bool {
 // readEarlierTotals reads the totals that any lookahead can need, so that a fork of the fork may raise its own.
 func (snapshot *Snapshot) readEarlierTotals(ctx context.Context, cluster *client.Client) (err error) {
 	if snapshot.mayHaveEffects() {
-		firstStep := max(0, snapshot.step+1-world.MaxSkew)
+		firstStep := world.GetFirstCarriedTotalsStep(snapshot.step)
 		snapshot.earlierTotals, err = cluster.GetTotals(ctx, snapshot.origin, firstStep, snapshot.step-1)
 	}
 	return err

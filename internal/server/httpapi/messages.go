@@ -81,10 +81,12 @@ func (handler *handler) serveUndeliveredMessages(writer http.ResponseWriter, req
 	return handler.writeStream(writer, request, run, bufferBytes, "application/x-ndjson", writeLines)
 }
 
-// serveTotals also accepts the steps before a fork's first.
+// serveTotals also accepts the steps before a fork's first whose totals the fork has carried.
 func (handler *handler) serveTotals(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
-	parameters, allSteps := request.URL.Query(), &pb.Run{Spec: &pb.RunSpec{Steps: run.GetSpec().GetSteps()}}
-	firstStep, lastStep, err := parseStepRange(allSteps, parameters.Get("first_step"), parameters.Get("last_step"))
+	parameters, spec := request.URL.Query(), run.GetSpec()
+	lowestStep := world.GetFirstCarriedTotalsStep(world.Step(spec.GetFirstStep()))
+	knownSteps := &pb.Run{Spec: &pb.RunSpec{FirstStep: int32(lowestStep), Steps: spec.GetSteps()}}
+	firstStep, lastStep, err := parseStepRange(knownSteps, parameters.Get("first_step"), parameters.Get("last_step"))
 	if err != nil {
 		return err
 	}
