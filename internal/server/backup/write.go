@@ -7,12 +7,12 @@ import (
 	"io"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/server/query"
 	"outstep/internal/storage/backupfile"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
@@ -89,15 +89,7 @@ func redactRun(run *pb.Run) *pb.Run {
 
 // readShards returns each shard's progress and lineage.
 func readShards(ctx context.Context, source Source, run *pb.Run) ([]*pb.Progress, error) {
-	shards := make([]*pb.Progress, len(source.GetRouting().GetShards()))
-	group, ctx := errgroup.WithContext(ctx)
-	for shard := range shards {
-		group.Go(func() (err error) {
-			shards[shard], err = source.GetShardLineage(ctx, shard, world.RunUID(run.GetUid()))
-			return err
-		})
-	}
-	return shards, group.Wait()
+	return query.ReadLineages(ctx, source, len(source.GetRouting().GetShards()), world.RunUID(run.GetUid()))
 }
 
 func writeRecords(

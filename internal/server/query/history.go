@@ -172,14 +172,27 @@ func (cluster *Cluster) GetHistoryID(ctx context.Context, run *pb.Run, selection
 	return fmt.Sprintf("%016x%016x", run.GetRewindGeneration(), lastWriter), nil
 }
 
-// readHistory returns each shard's progress, or nil for a shard that has lost the run. Shards answer at different
-// times, between which the coordinator can open one. So an inconsistency counts only if two readings are equal.
+// readHistory returns each shard's progress, or nil for a shard that has lost the run.
 func (cluster *Cluster) readHistory(
 	ctx context.Context, run *pb.Run,
 ) ([]*pb.Progress, *coordinator.Inconsistency, error) {
+	shards, inconsistency, err := CompareLineages(run.GetSpec(), func() ([]*pb.Progress, error) {
+		return cluster.readAllShards(ctx, run, progressOptions{includesLineage: true})
+	})
+	if inconsistency != nil || err != nil {
+		cluster.histories.Remove(world.RunUID(run.GetUid()))
+	}
+	return shards, inconsistency, err
+}
+
+// CompareLineages returns the last result of readShards, which reads every shard's lineage. Shards answer at different
+// times, between which the coordinator can open one. So an inconsistency counts only if two readings are equal.
+func CompareLineages(
+	spec *pb.RunSpec, readShards func() ([]*pb.Progress, error),
+) ([]*pb.Progress, *coordinator.Inconsistency, error) {
 	var previousOpenings []pb.Opening
 	for {
-		shards, err := cluster.readAllShards(ctx, run, progressOptions{includesLineage: true})
+		shards, err := readShards()
 		if err != nil {
 			return nil, nil, err
 		}
@@ -187,12 +200,8 @@ func (cluster *Cluster) readHistory(
 		for shard, progress := range shards {
 			openings[shard] = progress.GetOpening()
 		}
-		inconsistency := coordinator.CheckLineages(run.GetSpec(), shards)
-		if inconsistency == nil {
-			return shards, nil, nil
-		}
-		cluster.histories.Remove(world.RunUID(run.GetUid()))
-		if slices.Equal(openings, previousOpenings) {
+		inconsistency := coordinator.CheckLineages(spec, shards)
+		if inconsistency == nil || slices.Equal(openings, previousOpenings) {
 			return shards, inconsistency, nil
 		}
 		previousOpenings = openings

@@ -78,6 +78,24 @@ func (cluster *Cluster) GetShardLineage(ctx context.Context, shard int, uid worl
 	return cluster.readProgress(ctx, shard, uid, progressOptions{includesLineage: true})
 }
 
+// LineageReader is the part of Cluster that ReadLineages uses.
+type LineageReader interface {
+	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
+}
+
+// ReadLineages returns each shard's progress and lineage.
+func ReadLineages(ctx context.Context, reader LineageReader, shardCount int, uid world.RunUID) ([]*pb.Progress, error) {
+	shards := make([]*pb.Progress, shardCount)
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range shards {
+		group.Go(func() (err error) {
+			shards[shard], err = reader.GetShardLineage(ctx, shard, uid)
+			return err
+		})
+	}
+	return shards, group.Wait()
+}
+
 func (cluster *Cluster) readProgress(
 	ctx context.Context, shard int, uid world.RunUID, options progressOptions,
 ) (*pb.Progress, error) {

@@ -126,10 +126,10 @@ func (matcher *matcher) copyRecord(
 		record, err = matcher.readRecord(ctx, origin, matcher.window.originAgents[lookup.Agent], lookup.Step)
 	}
 	if err != nil || !hasLegalMoves(matcher.batch.Fork.GetSpec().GetRules(), lookup.State.Position, record) ||
-		!matcher.window.convertSections(record, origin.GetSpec(), matcher.batch.Fork.GetSpec()) {
+		!matcher.window.convertSections(record, lookup.Agent, origin.GetSpec(), matcher.batch.Fork.GetSpec()) {
 		return nil, err
 	}
-	record.Agent, record.Latency, record.Usage, record.InboxBacklog = lookup.Agent, 0, nil, inboxBacklog
+	record.Latency, record.Usage, record.InboxBacklog = 0, nil, inboxBacklog
 	if record.ReusedFrom == nil {
 		record.ReusedFrom = []byte(origin.GetName())
 	}

@@ -19,6 +19,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/server/query"
 	"outstep/internal/world"
 )
 
@@ -58,6 +59,7 @@ type matcher struct {
 	window *window
 	// failureTime is that of the first of the consecutive failed reads, or zero.
 	failureTime, skipDeadline time.Time
+	isOriginUnusable          bool
 
 	// These belong to the current batch.
 	batch   *coordinator.LookupBatch
@@ -136,27 +138,30 @@ func (matcher *matcher) observeRead(err error) {
 
 // readHistory returns nil if the origin is unusable. An error means that a shard, which the fork needs too, is down.
 func (matcher *matcher) readHistory(ctx context.Context) (*history, error) {
-	origin, shards := matcher.batch.Origin, make([]*pb.Progress, matcher.reader.GetShardCount())
 	if time.Now().Before(matcher.skipDeadline) {
 		return nil, nil
 	}
-	current := &history{origin.GetUid(), origin.GetSpec().GetSteps(), make([]pb.Opening, len(shards)), nil}
-	var reads errgroup.Group
-	for shard := range shards {
-		reads.Go(func() (err error) {
-			shards[shard], err = matcher.reader.GetShardLineage(ctx, shard, world.RunUID(origin.GetUid()))
-			current.openings[shard] = shards[shard].GetOpening()
-			return err
-		})
-	}
-	switch err := reads.Wait(); {
-	case err != nil && status.Code(err) != codes.NotFound:
+	origin := matcher.batch.Origin
+	shards, inconsistency, err := query.CompareLineages(origin.GetSpec(), func() ([]*pb.Progress, error) {
+		return query.ReadLineages(ctx, matcher.reader, matcher.reader.GetShardCount(), world.RunUID(origin.GetUid()))
+	})
+	if err != nil && status.Code(err) != codes.NotFound {
 		matcher.failureTime = time.Time{}
 		return nil, err
-	case status.Code(err) == codes.NotFound || coordinator.CheckLineages(origin.GetSpec(), shards) != nil:
+	}
+	wasUnusable := matcher.isOriginUnusable
+	matcher.isOriginUnusable = err != nil || inconsistency != nil
+	if matcher.isOriginUnusable {
+		if !wasUnusable {
+			slog.Warn("the origin is deleted or awaits a rewind, so the fork calls the model",
+				"run", matcher.batch.Fork.GetName(), "origin", origin.GetName())
+		}
 		return nil, nil
 	}
-	current.progress = pb.SumProgress(shards)
+	current := &history{uid: origin.GetUid(), lastStep: origin.GetSpec().GetSteps(), progress: pb.SumProgress(shards)}
+	for _, progress := range shards {
+		current.openings = append(current.openings, progress.GetOpening())
+	}
 	return current, nil
 }
 

@@ -135,11 +135,16 @@ func (window *window) hasEqualAttributes(frame *frame, lookup *coordinator.Looku
 }
 
 // convertSections gives the origin's record the fork's indexes, and reports whether the fork accepts its sections.
-func (window *window) convertSections(record *world.Record, origin, fork *pb.RunSpec) bool {
+// agent is the record's index in the fork.
+func (window *window) convertSections(record *world.Record, agent world.AgentIndex, origin, fork *pb.RunSpec) bool {
 	var messages []world.NamedMessage
 	for recipient, body := range record.Send.All() {
+		if recipient == record.Agent && window.isFalseBounce[string(body)] {
+			return false // The run's ids decide on a bounce, although they are no part of the request.
+		}
 		messages = append(messages, world.NamedMessage{To: window.originIDs[recipient], Body: body})
 	}
+	record.Agent = agent
 	var attributesErr, sendErr error
 	record.Attributes, attributesErr = window.convertAttributes(record.Attributes)
 	record.Send, sendErr = world.EncodeMessages(messages, window.forkIDs.FindIndex)

@@ -29,6 +29,8 @@ type window struct {
 	originAgents       []world.AgentIndex
 	originIDs, forkIDs world.AgentIDs
 	originFirstStep    world.Step
+	// isFalseBounce is keyed by the body of the bounce of a message to each agent that the fork has added.
+	isFalseBounce map[string]bool
 
 	// All scans continue one stream that begins at firstStep, and whose records up to lastStep have been read.
 	firstStep, lastStep, lowestClock world.Step
@@ -66,10 +68,13 @@ func newWindow(batch *coordinator.LookupBatch, originIDs []string, maxBytes int)
 		firstStep: firstStep, lastStep: firstStep - 1, lowestClock: firstStep,
 		cursors: make([]cursor, len(originIDs)), frames: map[world.Step]*frame{}, maxBytes: maxBytes,
 		originIDs: originIDs, forkIDs: batch.IDs, originFirstStep: world.Step(spec.GetFirstStep()),
+		isFalseBounce: map[string]bool{},
 	}
 	for agent, id := range batch.IDs {
 		if index, exists := slices.BinarySearch(originIDs, id); exists {
 			window.originAgents[agent] = world.AgentIndex(index)
+		} else if spec.GetModel().GetOpenai().GetMaxMessages() > 0 {
+			window.isFalseBounce[string(world.BuildBounceBody(id))] = true
 		}
 	}
 	return window

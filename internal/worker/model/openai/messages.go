@@ -53,8 +53,7 @@ func parseSend(value jsontext.Value, maxMessageCount int) (messages []sentMessag
 
 // BuildBounceMessage returns the notice that replaces a message to an id that no agent has.
 func BuildBounceMessage(senderID, unknownID string) world.NamedMessage {
-	body, _ := jsontext.AppendQuote(nil, "Not delivered: no agent has the id "+unknownID) // unknownID is valid UTF-8.
-	return world.NamedMessage{To: senderID, Body: body}
+	return world.NamedMessage{To: senderID, Body: world.BuildBounceBody(unknownID)}
 }
 
 type promptMessage struct {
