@@ -121,6 +121,7 @@ func (flags *connectionFlags) newClient(addresses []string, security transport.S
 		return nil, inputError{err}
 	}
 	created.Timeout = flags.timeout
+	created.RequireSameVersion()
 	return created, nil
 }
 

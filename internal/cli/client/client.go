@@ -195,6 +195,7 @@ func (client *Client) sendAttempt(
 	if err != nil {
 		return permanentError{err}
 	}
+	httpRequest.Header.Set(api.VersionHeader, api.Version)
 	httpRequest.Header.Set("Prefer", "processing") // asks for the interim responses
 	if authorization := client.security.GetAuthorization(); authorization != "" {
 		httpRequest.Header.Set("Authorization", authorization)

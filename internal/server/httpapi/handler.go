@@ -101,6 +101,7 @@ func adaptHandler(serve http.HandlerFunc) serveFunc {
 func (handler *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.Header().Set(api.VersionHeader, api.Version)
 	if err := handler.routeRequest(writer, request); err != nil {
 		writeError(writer, err)
 	}
@@ -121,7 +122,7 @@ func (handler *handler) routeRequest(writer http.ResponseWriter, request *http.R
 			} else if !isProbe {
 				return err
 			}
-			if err := handler.checkCluster(writer, request); err != nil {
+			if err := cmp.Or(handler.checkCluster(writer, request), checkVersion(request)); err != nil {
 				return err
 			}
 			return route.serve(writer, request)

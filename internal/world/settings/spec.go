@@ -33,7 +33,8 @@ func ValidateRunName(name string) error {
 // ValidateSpec checks a spec that is ready for submission. Prompt templates and
 // stub parameters are opaque here: package scenario checks them on the client.
 func ValidateSpec(spec *pb.RunSpec) error {
-	if err := cmp.Or(ValidatePartialSpec(spec), CheckNoCredentials(spec.GetModel())); err != nil {
+	err := cmp.Or(checkKnownFields(spec), ValidatePartialSpec(spec), CheckNoCredentials(spec.GetModel()))
+	if err != nil {
 		return err
 	}
 	if len(spec.Model.Urls) == 0 {
