@@ -253,7 +253,7 @@ paths:
         - *uid
       responses:
         "200":
-          description: One object for each step. A fork also has the totals of the 63 steps before its first.
+          description: One object for each step. A fork also has the totals of the 63 steps before its first, and answers 404 for earlier ones.
           content:
             application/json:
               schema:
@@ -485,6 +485,8 @@ components:
         height: {type: integer}
         max_skew: {type: integer, description: The lower of the scenario's max_skew and lookahead}
         rejected_response: {type: string}
+        agents_digest: {type: string, description: The hexadecimal SHA-256 of the submitted initial states and carried messages}
+        rewind_id: {type: string, description: Changes with each rewind}
         rerun_usage: {type: object, additionalProperties: {type: number}, description: What verify --rerun has spent or reserved of each budget}
         model_changes: {type: array, items: {$ref: "#/components/schemas/ModelChange"}}
         activity: {oneOf: [{$ref: "#/components/schemas/Activity"}, {type: "null"}]}
@@ -598,7 +600,7 @@ components:
         rooms:
           type: object
           additionalProperties: {type: string}
-          description: By agent index, for the agents in a room. It is empty in a live map.
+          description: By agent index, for the agents in a room.
     Cluster:
       type: object
       properties:

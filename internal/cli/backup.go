@@ -12,6 +12,7 @@ import (
 
 	"outstep/internal/cli/atomicfile"
 	"outstep/internal/pb"
+	"outstep/internal/server/backup"
 	"outstep/internal/storage/backupfile"
 )
 
@@ -38,7 +39,7 @@ The run and the servers continue meanwhile. outstep restore reads the file into 
 		var header *pb.BackupHeader
 		var meter *transferMeter
 		err := atomicfile.Write(target, 0o600, func(file *os.File) error {
-			return run.GetBackup(ctx, run.RunReference, func(body io.Reader) (err error) {
+			err := run.GetBackup(ctx, run.RunReference, func(body io.Reader) (err error) {
 				if meter != nil {
 					command.PrintErrln("The backup was interrupted; starting again.")
 				}
@@ -47,10 +48,14 @@ The run and the servers continue meanwhile. outstep restore reads the file into 
 				})
 				err = file.Truncate(0)
 				if err == nil {
-					header, err = backupfile.CheckFile(io.TeeReader(body, meter))
+					_, err = backupfile.CheckFile(io.TeeReader(body, meter))
 				}
 				return err
 			})
+			if err == nil {
+				header, err = backup.CheckFile(file, int64(meter.byteCount))
+			}
+			return err
 		})
 		if err == nil {
 			command.PrintErrf("Wrote %s to %s: %s.\n", meter.formatSize(), escapeText(*path), describeBackup(header))

@@ -13,6 +13,7 @@ import (
 
 	"outstep/internal/cli/client"
 	"outstep/internal/rpc/api"
+	"outstep/internal/server/backup"
 	"outstep/internal/storage/backupfile"
 	"outstep/internal/storage/replica"
 )
@@ -36,7 +37,7 @@ The run keeps its id, which must be unused. An unfinished run is restored as pau
 	command.PreRunE = func(*cobra.Command, []string) error {
 		return checkRange("shards", cmp.Or(flags.shardCount, 1), 1, replica.MaxShardCount)
 	}
-	isCheck := command.Flags().Bool("check", false, "only check that the file is complete and intact")
+	isCheck := command.Flags().Bool("check", false, "only check that the file is complete, intact and consistent")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := arguments[0]
 		info, err := os.Stat(path)
@@ -54,7 +55,7 @@ The run keeps its id, which must be unused. An unfinished run is restored as pau
 		defer context.AfterFunc(command.Context(), func() { file.Close() })()
 
 		// Reading a file is far quicker than staging it, so damage is found before a cluster is involved.
-		header, err := backupfile.CheckFile(file)
+		header, err := backup.CheckFile(file, info.Size())
 		switch {
 		case errors.Is(err, backupfile.ErrInvalid):
 			return newInputError("%s: %w", path, err)

@@ -84,6 +84,9 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 	check.run, check.config, check.lastStep = run, lockstep.NewConfig(run.ID, spec), lastStep
 	check.config.FirstStep = max(firstStep-2, run.FirstStep)
 	check.config.LastTrustedStep = max(firstStep-1, run.FirstStep)
+	if err := check.checkCarriedMessages(ctx, spec); err != nil {
+		return err
+	}
 	claim := "every step had the lockstep input"
 	if check.isRerun {
 		var callCount int64

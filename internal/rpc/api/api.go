@@ -85,6 +85,10 @@ type RunStatus struct {
 	PauseStep world.Step `json:"pause_step"`
 	// RerunUsage is what verify --rerun has spent or reserved of each budget. Usage excludes it.
 	RerunUsage map[string]float64 `json:"rerun_usage"`
+	// AgentsDigest is the hexadecimal SHA-256 of the submitted initial states and carried messages.
+	AgentsDigest string `json:"agents_digest"`
+	// RewindID changes with each rewind.
+	RewindID string `json:"rewind_id"`
 	// Activity is nil if the coordinator did not answer. LastError and StalledSeconds are then unknown.
 	Activity *Activity `json:"activity"`
 }
@@ -207,7 +211,7 @@ type Map struct {
 	X      []int32 `json:"x"`
 	Y      []int32 `json:"y"`
 	Clocks []int32 `json:"clocks"`
-	// Rooms has the agents that are in a room. It is empty in a live map.
+	// Rooms has the agents that are in a room.
 	Rooms map[world.AgentIndex]string `json:"rooms"`
 }
 

@@ -146,6 +146,7 @@ func (reader *Reader) ReadTrailer() (*pb.BackupTrailer, error) {
 	earlier, later := reader.Header.GetRun(), trailer.GetRun()
 	expectedSpec := proto.CloneOf(earlier.GetSpec())
 	expectedSpec.Model, expectedSpec.ParamChanges = later.GetSpec().GetModel(), later.GetSpec().GetParamChanges()
+	expectedSpec.Origin = later.GetSpec().GetOrigin()
 	if later.GetName() != earlier.GetName() || !proto.Equal(later.GetSpec(), expectedSpec) {
 		return nil, backupfile.NewInvalidError("the header and the trailer describe different runs")
 	}

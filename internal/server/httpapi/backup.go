@@ -19,6 +19,9 @@ import (
 const backupBufferBytes = 48 << 20
 
 func (handler *handler) serveBackup(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	if err := checkAbortable(request); err != nil {
+		return err
+	}
 	return handler.writeStream(writer, request, run, backupBufferBytes, "application/octet-stream",
 		func(ctx context.Context, output io.Writer) error {
 			return backup.WriteRun(ctx, handler.Cluster, run, output)

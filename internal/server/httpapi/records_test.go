@@ -146,6 +146,13 @@ func TestRecordStreamsRequireAProtocolThatCanAbort(t *testing.T) {
 	}
 }
 
+func TestABackupIsRefusedOverHTTP10(t *testing.T) {
+	handler, _ := newReadingHandler(1)
+	request := newGetRequest(runPath + "/backup")
+	request.ProtoMinor = 0
+	require.Equal(t, api.CodeInvalidArgument, getOutcome(t, handler, request))
+}
+
 func FuzzReadParameters(f *testing.F) {
 	f.Add("000001", "5", "", "0")
 	f.Add("1", "+0", "index", "-1")

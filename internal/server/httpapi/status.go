@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -130,6 +131,8 @@ func buildStatus(
 		LastError:   activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{},
 	}
+	result.AgentsDigest = fmt.Sprintf("%x", run.GetAgentsDigest())
+	result.RewindID = fmt.Sprintf("%016x", run.GetRewindGeneration())
 	result.TimeFraction = result.EstimateTimeFraction()
 	if run.IsActive() {
 		result.PauseStep = world.Step(run.GetPauseStep())

@@ -7,11 +7,11 @@ import (
 	"outstep/internal/storage/store"
 )
 
-// ReadMessages works on any replica that has every step up to the request's last one.
+// ReadMessages works on any replica that has the carried messages and every step up to the request's last one.
 func (server *server) ReadMessages(
 	ctx context.Context, request *pb.ReadMessagesRequest,
 ) (messages *pb.MessageList, err error) {
-	err = server.readImmutable(ctx, request.GetRun(), func(local *store.Store) error {
+	err = server.readAfterCheck(ctx, request.GetRun(), checkMessagesStaged, func(local *store.Store) error {
 		if err := server.valueReads.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -20,4 +20,17 @@ func (server *server) ReadMessages(
 		return err
 	})
 	return messages, err
+}
+
+// checkMessagesStaged fails unless the replica is known to have every carried message of the run. They are staged in
+// any order with the initial records, but before the run is first opened and before any later record.
+func checkMessagesStaged(local *store.Store, run *pb.ShardRun) error {
+	progress, err := local.GetProgress(getUID(run))
+	if err != nil {
+		return err
+	}
+	if progress.GetGeneration() == 0 && progress.GetSavedSteps() == 0 {
+		return store.ErrNotSaved
+	}
+	return checkRewindApplied(local, run)
 }

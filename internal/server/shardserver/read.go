@@ -51,12 +51,20 @@ func (server *server) readLinearizable(ctx context.Context, id int32, read func(
 // A streaming read is refused after its first message only if the run was dropped.
 // UIDs are never reused, so the second read is then refused before it sends anything.
 func (server *server) readImmutable(ctx context.Context, run *pb.ShardRun, read func(*store.Store) error) error {
+	return server.readAfterCheck(ctx, run, checkRewindApplied, read)
+}
+
+// readAfterCheck is readImmutable for a read that needs no quorum check only on a replica that passes checkApplied.
+func (server *server) readAfterCheck(
+	ctx context.Context, run *pb.ShardRun, checkApplied func(*store.Store, *pb.ShardRun) error,
+	read func(*store.Store) error,
+) error {
 	shard, err := server.getShard(run.GetShard())
 	if err != nil {
 		return err
 	}
 	err = shard.useStore(func(local *store.Store) error {
-		if err := checkRewindApplied(local, run); err != nil {
+		if err := checkApplied(local, run); err != nil {
 			return err
 		}
 		return read(local)

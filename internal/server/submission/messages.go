@@ -3,8 +3,6 @@ package submission
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"io"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,7 +15,7 @@ import (
 // messageReceiver validates the messages that a fork carries, and adds them to the submission's digest.
 type messageReceiver struct {
 	spec        *pb.RunSpec
-	digest      io.Writer
+	digest      *pb.AgentsDigest
 	previousKey *pb.MailboxKey
 }
 
@@ -33,7 +31,7 @@ func (receiver *messageReceiver) addMessages(messages []*pb.Message) error {
 			key.Sender = previous.GetSender() + 1
 		}
 		receiver.previousKey = key
-		fmt.Fprintf(receiver.digest, "message %d %d %x %s\n", key.Recipient, key.Step, message.From, message.Body)
+		receiver.digest.AddMessage(world.AgentIndex(key.GetRecipient()), message.ConvertToInboxMessage())
 	}
 	return nil
 }

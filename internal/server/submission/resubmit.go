@@ -26,6 +26,7 @@ var (
 		"model.dispatch_order", "model.max_usage_per_second", "model.max_usage_per_call", "model.calls_per_endpoint",
 		"model.openai.prompt_cache_key",
 		"param_changes", // The coordinator checks their steps.
+		"origin",        // The digest of the agents decides.
 	}
 	answerSettingPrefixes = []string{"model.version", "model.openai", "model.stub"}
 )
@@ -95,6 +96,9 @@ func applyResubmission(
 		entry.ModelChanges = append(entry.ModelChanges, change)
 	}
 	spec := proto.CloneOf(request.GetSpec())
+	if spec.GetOrigin() == nil {
+		spec.Origin = entry.GetSpec().GetOrigin()
+	}
 	relaxedLimits, err = reconcileLimits(entry, spec.GetModel(), request.GetExplicitKeys())
 	entry.Spec = spec
 	return relaxedLimits, err

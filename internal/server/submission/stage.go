@@ -3,7 +3,6 @@ package submission
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -65,10 +64,10 @@ type commandBuilder func(shard, shardCount int) *pb.Command
 
 // receiveAgents validates the stream's agents and messages, passes them to handle in batches and returns their digest.
 func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBuilder) error) ([]byte, error) {
-	spec, digest := submission.header.GetSpec(), sha256.New()
+	spec := submission.header.GetSpec()
+	digest := pb.NewAgentsDigest(spec)
 	messages := messageReceiver{spec: spec, digest: digest}
 	var batch []initialAgent
-	var line []byte
 	var previousID string
 	agentCount, batchBytes := 0, 0
 	for request, err := submission.header, error(nil); !errors.Is(err, io.EOF); request, err = submission.receive() {
@@ -86,10 +85,10 @@ func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBu
 			if err != nil {
 				return nil, status.Errorf(codes.InvalidArgument, "agent number %d: %v", agentCount, err)
 			}
-			line = appendDigestLine(line[:0], spec, &agent, initial.GetAttributes())
-			digest.Write(line)
+			record := buildInitialRecord(spec, 0, &agent)
+			record.Attributes = initial.GetAttributes()
 			previousID, batch = agent.ID, append(batch, initialAgent{agent, initial.GetAttributes()})
-			batchBytes += len(line)
+			batchBytes += digest.AddAgent(agent.ID, record)
 			if batchBytes >= stageBatchBytes || len(batch) == stageBatchAgentCount ||
 				agentCount == int(spec.GetAgentCount()) {
 				err := handle(func(shard, shardCount int) *pb.Command {
@@ -115,28 +114,13 @@ func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBu
 		return nil, status.Errorf(codes.InvalidArgument, "received %d agents, but agent_count is %d",
 			agentCount, spec.GetAgentCount())
 	}
-	return digest.Sum(nil), nil
+	return digest.Sum(), nil
 }
 
 // initialAgent holds its attributes in encoded form, because they may name agents that have not been received yet.
 type initialAgent struct {
 	world.Agent
 	encodedAttributes world.Attributes
-}
-
-// appendDigestLine appends what the digest covers of one agent. Digests are stored, so these bytes must never change.
-func appendDigestLine(line []byte, spec *pb.RunSpec, agent *world.Agent, attributes world.Attributes) []byte {
-	line = world.AppendRecordJSON(line, agent.ID, buildInitialRecord(spec, 0, agent), nil)
-	if idle := agent.Idle; idle != nil {
-		line = fmt.Appendf(line, "idle %d %t %x", idle.LastStep, idle.NeverWakes(), idle.Path)
-		if spec.GetLookahead() > 0 {
-			line = fmt.Appendf(line, " %d %d", idle.Wake, idle.ElapsedStepCount)
-		}
-	}
-	if len(attributes) > 0 {
-		line = fmt.Appendf(line, " attributes %x", attributes)
-	}
-	return line
 }
 
 func validateAttributes(spec *pb.RunSpec, index world.AgentIndex, attributes world.Attributes) error {
