@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -59,24 +60,47 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	return nil
 }
 
-// findSnapshotSource returns the origin, or else the fork: an existing one holds its own copy of the snapshot,
-// so it can resume after its origin is deleted or rewound.
+// findSnapshotSource returns the run whose snapshot the scenario describes, and sets Spec.Origin if that is the origin.
+//
+// An existing fork holds its own copy, so it can resume whatever has become of its origin. But servers only compare
+// the submitted states with that copy. So it is the source only if it was made from the scenario's origin and edits.
 func (submission *submission) findSnapshotSource(
 	ctx context.Context, cluster *client.Client,
 ) (source *api.RunStatus, isNew bool, err error) {
-	from := submission.From
+	from, editsDigest := submission.From, submission.Edits.ComputeDigest()
+	var savedSpec *pb.RunSpec
 	existing, err := cluster.GetRun(ctx, api.RunReference{ID: submission.runID})
+	if err == nil {
+		savedSpec, err = cluster.GetSpec(ctx, existing.RunReference)
+	}
 	isNew = client.HasCode(err, api.CodeNotFound)
 	if err != nil && !isNew {
 		return nil, false, err
+	}
+	saved, hasCopy := savedSpec.GetOrigin(), !isNew && existing.FirstStep == from.Step
+	if hasCopy && saved.GetRun() == from.Run && bytes.Equal(saved.GetEditsDigest(), editsDigest) {
+		return existing, false, nil
 	}
 	switch origin, err := cluster.GetRun(ctx, api.RunReference{ID: from.Run}); {
 	case err != nil && !client.HasCode(err, api.CodeNotFound):
 		return nil, isNew, err
 	case err == nil && origin.FirstStep <= from.Step && from.Step <= origin.MinStep:
+		if origin.ID != submission.runID {
+			submission.Spec.Origin = &pb.ForkOrigin{
+				Run: origin.ID, Uid: origin.UID, RewindId: origin.RewindID, EditsDigest: editsDigest,
+			}
+		}
 		return origin, isNew, nil
-	case !isNew && existing.FirstStep == from.Step:
-		return existing, isNew, nil
+	case hasCopy && saved == nil:
+		submission.command.PrintErrf("Run %q continues from its own step %d. It has not recorded its origin, "+
+			"so from.run and from.edits cannot be compared.\n", existing.ID, from.Step)
+		return existing, false, nil
+	case hasCopy && saved.GetRun() == from.Run:
+		return nil, false, newInputError("run %q exists with a different scenario: "+
+			"the agents differ in their from.edits; use another run id", existing.ID)
+	case hasCopy:
+		return nil, false, newInputError("run %q exists with a different scenario: "+
+			"from.run changed from %q to %q; use another run id", existing.ID, saved.GetRun(), from.Run)
 	case err != nil:
 		return nil, isNew, newInputError("from.run: this cluster or data directory has no run %q", from.Run)
 	default:
