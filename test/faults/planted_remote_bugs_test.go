@@ -15,6 +15,11 @@ var remoteBugs = []caseBug{
 		"remote_crashes", threeOnThree, string(history.Delivery),
 	},
 	{
+		plantBug("messages_of_half_staged_fork",
+			replaceCode("server/shardserver", "messages.go", "return store.ErrNotSaved", "return nil")),
+		"remote_fork_with_lagging_follower", oneOnThree, `undelivered messages have \d+ of \d+ bytes`,
+	},
+	{
 		plantBug("dropped_backlog", replaceCode("schedule/coordinator", "remote.go",
 			"box.cursor = saved.InboxBacklog", "")),
 		"remote_message_flood", oneOnThree, string(history.Delivery),

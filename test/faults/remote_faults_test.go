@@ -51,6 +51,8 @@ func listRemoteCases() []targetedFault {
 	return []targetedFault{
 		{fault{remotePrefix + "message_flood", crashDuringFlood, withMessageFlood},
 			listPlazas(varyingModel, threeOnThree)},
+		{fault{remotePrefix + "fork_with_lagging_follower", forkWithLaggingFollower, withMessageFlood},
+			listPlazas(varyingModel, oneOnThree)},
 		buildCase(fault{"reuse_during_crashes", reuseDuringCrashes, withFaultyDisks}, 4, getPlaza(threeOnThree)),
 		buildCase(fault{"bit_flips_in_all_replicas", salvageMessageIndex, withSlowRun}, 2, getPlaza(oneOnThree)),
 		buildCase(findCase(membershipFaults, "power_loss_target_during_copies"), 4, moveSettings[0]),
