@@ -22,11 +22,9 @@ func TestCommandsSendNothingWithAnEffectToAServerOfAnotherVersion(t *testing.T) 
 		t.Cleanup(server.Close)
 		servers := "--servers=" + server.Listener.Addr().String()
 		startOutstep(t, "submit", path, servers).requireExit(2, "version mismatch")
-		for _, command := range [][]string{
-			{"verify", "town"}, {"pause", "town", "--at-step=5"}, {"cluster", "set-replicas", "3"},
-		} {
-			startOutstep(t, append(command, servers)...).requireExit(1, "version mismatch")
-		}
+		startOutstep(t, "cluster", "set-replicas", "3", servers).requireExit(2, "version mismatch")
+		startOutstep(t, "verify", "town", servers).requireExit(1, "version mismatch")
+		startOutstep(t, "pause", "town", "--at-step=5", servers).requireExit(1, "version mismatch")
 	}
 }
 
