@@ -67,6 +67,11 @@ func (link *Link) GetRoundTripTime() time.Duration {
 // IsRelayed reports whether the link's connection leads to another server than its node.
 func (link *Link) IsRelayed() bool { return link.path.isRelayed() }
 
+// HasSocketTimeout is that of the link's transport.Connection.
+func (link *Link) HasSocketTimeout(method string) bool {
+	return link.path.server.connection.HasSocketTimeout(method)
+}
+
 // LeadsShard reports whether the link's node is the shard's leader.
 func (link *Link) LeadsShard(shard int) bool {
 	leader, _ := link.router.routes.getLeader(shard)

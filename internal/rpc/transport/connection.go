@@ -3,9 +3,12 @@ package transport
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
@@ -37,6 +40,10 @@ const (
 
 // bulkRetryDelay is the time from a server's refusal of a worker's bulk socket to the next attempt.
 const bulkRetryDelay = time.Minute
+
+// A call waits for socketTimeout for the socket of its class, and then uses the control socket if that is open. A
+// firewall or a DNS outage can prevent new connections and leave old ones working. It allows for one lost SYN.
+const socketTimeout, socketPollInterval = 2 * time.Second, 10 * time.Millisecond
 
 var trafficClasses = map[string]trafficClass{
 	rpc.ShardService_Save_FullMethodName:                 bulkClass,
@@ -73,6 +80,10 @@ func newClosedConnection(reason string) *Connection {
 type channel struct {
 	*grpc.ClientConn
 	monitor socketMonitor
+	// hasTimedOut is set from a socketTimeout until this socket opens, or the control socket closes.
+	hasTimedOut atomic.Bool
+	// openings lets calls share one wait for the socket, which outlives those with a shorter deadline.
+	openings singleflight.Group
 }
 
 // Invoke implements grpc.ClientConnInterface.
@@ -83,7 +94,7 @@ func (connection *Connection) Invoke(
 		return err
 	}
 	options = append(options, grpc.OnFinish(connection.observeResult))
-	return connection.selectChannel(method).Invoke(ctx, method, request, response, options...)
+	return connection.waitForChannel(ctx, method).Invoke(ctx, method, request, response, options...)
 }
 
 // NewStream implements grpc.ClientConnInterface.
@@ -94,7 +105,7 @@ func (connection *Connection) NewStream(
 		return nil, err
 	}
 	options = append(options, grpc.OnFinish(connection.observeResult))
-	return connection.selectChannel(method).NewStream(ctx, description, method, options...)
+	return connection.waitForChannel(ctx, method).NewStream(ctx, description, method, options...)
 }
 
 func (connection *Connection) observeResult(err error) {
@@ -109,10 +120,63 @@ func (connection *Connection) selectChannel(method string) *channel {
 		return control
 	}
 	channel := connection.channels[class]
+	if channel.hasTimedOut.Load() {
+		return control
+	}
 	if control.GetState() == connectivity.Ready {
 		channel.endBackoff()
 	}
 	return channel
+}
+
+// isOpening reports whether channel has no socket although the control channel has one.
+func (connection *Connection) isOpening(channel *channel) bool {
+	return channel.GetState() != connectivity.Ready &&
+		connection.channels[controlClass].GetState() == connectivity.Ready
+}
+
+// waitForChannel is selectChannel, after up to socketTimeout for a socket that is being opened.
+func (connection *Connection) waitForChannel(ctx context.Context, method string) *channel {
+	channel := connection.selectChannel(method)
+	if !connection.isOpening(channel) {
+		return channel
+	}
+	opened := channel.openings.DoChan("", func() (any, error) {
+		isLate := !connection.waitForSocket(channel, socketTimeout)
+		if isLate && !channel.hasTimedOut.Swap(true) {
+			slog.Warn("cannot open a further connection; using the established one", "server", channel.Target())
+			go func() {
+				connection.waitForSocket(channel, math.MaxInt64)
+				channel.hasTimedOut.Store(false)
+			}()
+		}
+		return nil, nil
+	})
+	select {
+	case <-opened:
+	case <-ctx.Done():
+	}
+	return connection.selectChannel(method)
+}
+
+// waitForSocket reports whether isOpening becomes false within timeout, which excludes any pause of this process.
+func (connection *Connection) waitForSocket(channel *channel, timeout time.Duration) bool {
+	for timeout > 0 && connection.isOpening(channel) {
+		channel.Connect()
+		ctx, cancel := context.WithTimeout(context.Background(), socketPollInterval)
+		if state := channel.GetState(); state != connectivity.Ready {
+			channel.WaitForStateChange(ctx, state)
+		}
+		cancel()
+		timeout -= socketPollInterval
+	}
+	return timeout > 0
+}
+
+// HasSocketTimeout reports whether calls of method use the control socket because their own cannot be opened.
+func (connection *Connection) HasSocketTimeout(method string) bool {
+	class := int(trafficClasses[method])
+	return class < len(connection.channels) && connection.channels[class].hasTimedOut.Load()
 }
 
 // CheckSocket replaces the TCP connection that carries method unless it answers soon. It does not block. It is for

@@ -36,3 +36,23 @@ func TestConnection_StreamsWithHeartbeatsOvertakeBulkTraffic(t *testing.T) {
 		}
 	}
 }
+
+func TestConnection_UsesTheControlSocketWhileNoOtherCanBeOpened(t *testing.T) {
+	for protocol, method := range map[Protocol]string{
+		WorkerProtocol: rpc.LookupService_FindAgents_FullMethodName,
+		PeerProtocol:   rpc.ShardService_Follow_FullMethodName,
+	} {
+		proxy := tcpproxy.Start(t, startNode(t, Security{}, ampleLimits))
+		connection := dialNode(t, proxy.Address, Security{}, protocol)
+		_, err := rpc.NewShardServiceClient(connection).GetNodeStatus(t.Context(), &emptypb.Empty{})
+		require.NoError(t, err)
+		proxy.DropsNewConnections.Store(true)
+		require.Eventually(t, func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), socketTimeout/4)
+			defer cancel()
+			// The test node does not implement method, so this code is its answer.
+			return status.Code(connection.Invoke(ctx, method, &emptypb.Empty{}, &emptypb.Empty{})) == codes.Unimplemented
+		}, 30*time.Second, time.Millisecond, method)
+		require.True(t, connection.HasSocketTimeout(method))
+	}
+}
