@@ -9,9 +9,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
+	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
 )
 
@@ -73,16 +75,17 @@ type idCache struct {
 	nextBatch *idBatch
 }
 
-// idBatch is one request. The first caller of once makes it, and sets agents and err.
+// idBatch is one request, which the first caller of once starts. done is closed once agents and err are set.
 type idBatch struct {
 	ids    []string
 	once   sync.Once
+	done   chan struct{}
 	agents []int32
 	err    error
 }
 
 // FindAgents implements model.AgentFinder. It waits through any outage, since the response that names ids is paid
-// for, and fails only if the run or the worker has ended.
+// for, and fails only if the call is aborted, or the run or the worker has ended.
 func (task *task) FindAgents(ids []string) (map[string]world.AgentIndex, error) {
 	if len(ids) == 0 {
 		return nil, nil
@@ -92,9 +95,8 @@ func (task *task) FindAgents(ids []string) (map[string]world.AgentIndex, error) 
 	if batch == nil {
 		return found, nil
 	}
-	batch.once.Do(func() { task.resolveBatch(batch) })
-	if batch.err != nil {
-		return nil, batch.err
+	if err := task.waitForBatch(batch); err != nil {
+		return nil, err
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -105,6 +107,29 @@ func (task *task) FindAgents(ids []string) (map[string]world.AgentIndex, error) 
 		}
 	}
 	return found, nil
+}
+
+// waitForBatch returns early if the call is aborted, because its report frees a slot and precedes every barrier.
+func (task *task) waitForBatch(batch *idBatch) error {
+	worker := task.session.worker
+	batch.once.Do(func() { worker.goroutines.Go(func() { task.resolveBatch(batch) }) })
+	ctx, cancel := context.WithCancel(worker.ctx)
+	defer cancel()
+	worker.updateTable(func(*calltable.Table) {
+		cancelAttempt := task.cancel
+		task.cancel = func() {
+			cancelAttempt()
+			cancel()
+		}
+		if isReleased := task.Payload == nil; isReleased {
+			cancel()
+		}
+	})
+	if !contexts.Receive(ctx, batch.done) {
+		task.isLookupCanceled = true
+		return ctx.Err()
+	}
+	return batch.err
 }
 
 // findOrEnqueue adds the cached ids to found, and the others, if any, to batch.ids[first:end].
@@ -126,7 +151,7 @@ func (cache *idCache) findOrEnqueue(ids []string, found map[string]world.AgentIn
 		return nil, 0, 0
 	}
 	if cache.nextBatch == nil || len(cache.nextBatch.ids) >= maxBatchIDCount {
-		cache.nextBatch = new(idBatch)
+		cache.nextBatch = &idBatch{done: make(chan struct{})}
 	}
 	batch = cache.nextBatch
 	batch.ids = append(batch.ids, missedIDs...)
@@ -134,6 +159,7 @@ func (cache *idCache) findOrEnqueue(ids []string, found map[string]world.AgentIn
 }
 
 func (task *task) resolveBatch(batch *idBatch) {
+	defer close(batch.done)
 	cache := &task.settings.idCache
 	cache.requestMutex.Lock()
 	defer cache.requestMutex.Unlock()

@@ -33,6 +33,11 @@ type saver struct {
 	isDue bool
 	// Until streamEndTime, no record travels in the session's messages.
 	streamEndTime time.Time
+	// unansweredCount session saves have had no answer since answerTime.
+	unansweredCount int
+	answerTime      time.Time
+	// returnCount counts the periods that began with a returned save, since a session save last succeeded.
+	returnCount int
 }
 
 // notifyStream has the records sent in a Save stream, which is opened on first use. It requires worker.mutex.
@@ -70,6 +75,11 @@ func (saver *saver) serveLink(link *routing.Link) error {
 	client, err := rpc.NewShardServiceClient(link).Save(link.Context())
 	if err != nil {
 		return err
+	}
+	if link.HasSocketTimeout(rpc.ShardService_Save_FullMethodName) {
+		saver.session.worker.updateTable(func(*calltable.Table) {
+			saver.session.warning = fmt.Sprintf("it cannot open a new connection to %v, and uses an old one", link)
+		})
 	}
 	stream := &saveStream{saver: saver, link: link, client: client, granted: contexts.NewSignal()}
 	var sender sync.WaitGroup

@@ -52,6 +52,8 @@ type session struct {
 	savers  shardMap[*saver]
 	saves   sessionSaves
 	fetcher *fetcher
+	// warning, guarded by worker.mutex, is that of the next message.
+	warning string
 	// These are the fields of the latest message.
 	maxSaveDelayMicroseconds, messageIntervalMicroseconds atomic.Uint32
 
@@ -122,6 +124,12 @@ func (worker *worker) serveSession(link *routing.Link) error {
 		slog.Warn("session ended; running calls continue",
 			"coordinator", link.NodeID, "error", context.Cause(link.Context()))
 	}
+	// A pause waits for a worker without a session only until its lease has ended.
+	time.AfterFunc(session.lease.getRemaining(time.Now()), func() {
+		if !worker.inSession.Load() {
+			worker.updateTable((*calltable.Table).ReturnConnectingCalls)
+		}
+	})
 	return err
 }
 
@@ -172,6 +180,7 @@ func (session *session) sendMessages(announcement *pb.Announcement) {
 			session.saves.isTaking = true
 			worker.performActions() // These release the records that were held for their reports.
 			message.Saves, session.saves.isTaking = session.takeSaves(table), false
+			message.Warning, session.warning = session.warning, ""
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"time"
 
 	"outstep/internal/pb"
@@ -15,6 +16,11 @@ const (
 	maxSessionSaveBytes = 64 << 10
 	// After records did not fit or were returned, their shard's records use a Save stream for saveStreamPeriod.
 	saveStreamPeriod = 2 * time.Second
+	// A server that answers none of a shard's saves for sessionSaveTimeout, or returns them in maxReturnCount periods
+	// in a row, gets none for brokenRelayPeriod. Sending a record again repeats no call.
+	sessionSaveTimeout = 5 * time.Second
+	maxReturnCount     = 3
+	brokenRelayPeriod  = 30 * time.Second
 )
 
 // sessionSaves is guarded by worker.mutex.
@@ -25,7 +31,8 @@ type sessionSaves struct {
 	isTaking bool
 	lastID   uint64
 	// unanswered has the records of each pb.SessionSave by its id.
-	unanswered map[uint64][]calltable.Record
+	unanswered   map[uint64][]calltable.Record
+	nextScanTime time.Time
 }
 
 // scheduleSave performs calltable.ActionSave. It requires worker.mutex.
@@ -55,11 +62,15 @@ func (session *session) takeSaves(table *calltable.Table) (taken []*pb.SessionSa
 			size += len(record.Bytes)
 		}
 		if size > availableBytes {
-			session.resendByStream(table, records)
+			saver.resendByStream(table, records)
 		} else if len(records) > 0 {
 			availableBytes -= size
 			saves.lastID++
 			saves.unanswered[saves.lastID] = records
+			if saver.unansweredCount == 0 {
+				saver.answerTime = time.Now()
+			}
+			saver.unansweredCount++
 			taken = append(taken, &pb.SessionSave{Id: saves.lastID, Request: saver.buildRequest(records)})
 		}
 	}
@@ -69,20 +80,66 @@ func (session *session) takeSaves(table *calltable.Table) (taken []*pb.SessionSa
 
 // applySaveResults requires worker.mutex.
 func (session *session) applySaveResults(table *calltable.Table, message *pb.CoordinatorMessage) {
-	unanswered := session.saves.unanswered
+	now := time.Now()
 	for _, id := range message.GetSavedIds() {
-		table.MarkSaved(unanswered[id])
-		delete(unanswered, id)
+		if saver, records := session.removeUnanswered(now, id); saver != nil {
+			saver.returnCount = 0
+			table.MarkSaved(records)
+		}
 	}
 	for _, id := range message.GetReturnedSaveIds() {
-		if records, exists := unanswered[id]; exists {
-			session.resendByStream(table, records)
-			delete(unanswered, id)
+		if saver, records := session.removeUnanswered(now, id); saver != nil {
+			if now.After(saver.streamEndTime) {
+				saver.returnCount++
+			}
+			if saver.returnCount >= maxReturnCount {
+				saver.avoidSessionServer(now)
+			}
+			saver.resendByStream(table, records)
 		}
+	}
+	if now.After(session.saves.nextScanTime) {
+		session.saves.nextScanTime = now.Add(heartbeatInterval)
+		session.resendOverdueSaves(now, table)
 	}
 }
 
-func (session *session) resendByStream(table *calltable.Table, records []calltable.Record) {
-	session.savers.get(records[0].GetShard()).streamEndTime = time.Now().Add(saveStreamPeriod)
+// removeUnanswered returns a nil saver if id is not that of an unanswered save.
+func (session *session) removeUnanswered(now time.Time, id uint64) (*saver, []calltable.Record) {
+	records := session.saves.unanswered[id]
+	if records == nil {
+		return nil, nil
+	}
+	delete(session.saves.unanswered, id)
+	saver := session.savers.get(records[0].GetShard())
+	saver.answerTime = now
+	saver.unansweredCount--
+	return saver, records
+}
+
+func (session *session) resendOverdueSaves(now time.Time, table *calltable.Table) {
+	var overdueIDs []uint64
+	for id, records := range session.saves.unanswered {
+		if now.Sub(session.savers.get(records[0].GetShard()).answerTime) >= sessionSaveTimeout {
+			overdueIDs = append(overdueIDs, id)
+		}
+	}
+	for _, id := range overdueIDs {
+		saver, records := session.removeUnanswered(now, id)
+		saver.avoidSessionServer(now)
+		table.ResendRecords(records)
+	}
+}
+
+func (saver *saver) avoidSessionServer(now time.Time) {
+	saver.streamEndTime = now.Add(brokenRelayPeriod)
+	saver.session.warning = fmt.Sprintf("the records of shard %d are not saved through its session with %v; "+
+		"it sends them to the shard's leader", saver.shard, saver.session.link)
+}
+
+func (saver *saver) resendByStream(table *calltable.Table, records []calltable.Record) {
+	if endTime := time.Now().Add(saveStreamPeriod); endTime.After(saver.streamEndTime) {
+		saver.streamEndTime = endTime
+	}
 	table.ResendRecords(records)
 }

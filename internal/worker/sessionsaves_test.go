@@ -28,3 +28,13 @@ func TestSessionSave_ExcludesALargeRecord(t *testing.T) {
 	session.startCall(&pb.Task{CallId: 1}).response <- response
 	require.Nil(t, receive(t, cluster.saves).returnSave)
 }
+
+func TestSessionSave_IsSentToTheLeaderIfItGetsNoAnswer(t *testing.T) {
+	cluster, session := startSession(t, calltable.Limits{})
+	session.completeCall(&pb.Task{CallId: 1})
+	first, second := receive(t, cluster.saves), receive(t, cluster.saves)
+	require.NotNil(t, first.returnSave)
+	require.Nil(t, second.returnSave)
+	require.Equal(t, first.record, second.record)
+	require.Empty(t, cluster.modelCalls)
+}

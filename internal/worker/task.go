@@ -47,6 +47,8 @@ type task struct {
 	request *request
 	// cancel, guarded by worker.mutex, ends the fetch or the attempt that began last. It may be nil.
 	cancel context.CancelFunc
+	// isLookupCanceled is set if the call was aborted while the ids in its response were being resolved.
+	isLookupCanceled bool
 }
 
 func (session *session) decodeTask(message *pb.Task) (*task, error) {
@@ -151,6 +153,9 @@ func (task *task) runCall() {
 	var encoded []byte
 	result, err := task.callModel(request)
 	report := task.buildReport(result.Usage, err)
+	if task.isLookupCanceled { // A failure would count against the endpoint.
+		report.Outcome = pb.Outcome_OUTCOME_CANCELED
+	}
 	report.LatencyMicroseconds = result.Latency.Microseconds()
 	if err == nil {
 		encoded, report.HasContent = task.encodeRecord(request, &result)

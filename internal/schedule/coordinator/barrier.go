@@ -1,7 +1,10 @@
 package coordinator
 
 import (
+	"fmt"
 	"maps"
+	"slices"
+	"time"
 
 	"outstep/internal/schedule/dispatch"
 )
@@ -11,11 +14,18 @@ import (
 // so a worker that echoes a barrier has started or dropped every earlier task. A worker without
 // a session may not know yet that its last one has ended, with this coordinator or the previous.
 // So a barrier waits for every worker in the roster, until it echoes or counts as crashed.
+//
+// A worker may also send heartbeats and no echo. Once no worker has echoed the oldest barrier for barrierTimeout,
+// the sessions of the remaining ones are ended, which makes them drop the tasks that have not begun. Their calls
+// keep their leases. After a second barrierTimeout those sessions can start no call, so the barrier completes.
+const barrierTimeout = 5 * time.Second
 
 type barrier struct {
 	number         uint64
 	pendingWorkers map[dispatch.WorkerID]bool
 	callbacks      []func()
+	// lastExpiredNumber is 0 until the first barrierTimeout, and then that of the latest barrier at that time.
+	lastExpiredNumber uint64
 }
 
 type barrierState struct {
@@ -24,6 +34,8 @@ type barrierState struct {
 	barrierCallbacks []func()
 	// sentBarriers complete in order: a worker that is pending in one is pending in all later ones.
 	sentBarriers []*barrier
+	// barrierDeadline applies to sentBarriers[0].
+	barrierDeadline time.Duration
 }
 
 // afterBarrier calls callback once no live worker can start a task that has been decided so far.
@@ -36,7 +48,12 @@ func (core *Core) sendBarrier() {
 		return
 	}
 	core.lastBarrierNumber++
-	sent := &barrier{core.lastBarrierNumber, maps.Clone(core.listedWorkers), core.barrierCallbacks}
+	if len(core.sentBarriers) == 0 {
+		core.barrierDeadline = core.now + barrierTimeout
+	}
+	sent := &barrier{
+		number: core.lastBarrierNumber, pendingWorkers: maps.Clone(core.listedWorkers), callbacks: core.barrierCallbacks,
+	}
 	core.barrierCallbacks, core.sentBarriers = nil, append(core.sentBarriers, sent)
 	core.output.Barrier = sent.number
 	core.completeBarriers()
@@ -53,12 +70,34 @@ func (core *Core) repeatBarrier(id dispatch.WorkerID) {
 
 // acknowledgeBarriers records that a worker has passed every barrier up to number.
 func (core *Core) acknowledgeBarriers(id dispatch.WorkerID, number uint64) {
-	for _, sent := range core.sentBarriers {
-		if sent.number <= number {
+	for index, sent := range core.sentBarriers {
+		if _, isPending := sent.pendingWorkers[id]; isPending && sent.number <= number {
 			delete(sent.pendingWorkers, id)
+			if index == 0 {
+				core.barrierDeadline = core.now + barrierTimeout
+			}
 		}
 	}
 	core.completeBarriers()
+}
+
+func (core *Core) expireBarrier() {
+	if len(core.sentBarriers) == 0 || core.now < core.barrierDeadline {
+		return
+	}
+	oldest := core.sentBarriers[0]
+	core.barrierDeadline = core.now + barrierTimeout
+	for _, id := range slices.Sorted(maps.Keys(oldest.pendingWorkers)) {
+		if oldest.lastExpiredNumber != 0 {
+			core.acknowledgeBarriers(id, oldest.lastExpiredNumber)
+		} else if overdue := core.workerSessions[id]; overdue != nil {
+			core.reportWarning(id, fmt.Sprintf("it did not confirm the stop of a run within %v", barrierTimeout))
+			core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{Session: overdue.id})
+			core.dispatcher.DisconnectWorker(core.now, id, barrierTimeout)
+			core.removeSession(overdue, barrierTimeout)
+		}
+	}
+	oldest.lastExpiredNumber = core.lastBarrierNumber
 }
 
 func (core *Core) completeBarriers() {

@@ -142,6 +142,7 @@ func (core *Core) Decide(now time.Duration) Output {
 	core.now = now
 	core.observeNewProgress()
 	core.expireAbsentWorkers()
+	core.expireBarrier()
 	core.updateReusableSteps()
 	core.updateRegions()
 	core.executeDecisions(core.dispatcher.Decide(now))
@@ -162,7 +163,10 @@ func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
 	}
 	deadline, ok = core.dispatcher.GetDeadline()
 	if len(core.absentWorkers) > 0 && (!ok || core.nextExpiry < deadline) {
-		return core.nextExpiry, true
+		deadline, ok = core.nextExpiry, true
+	}
+	if len(core.sentBarriers) > 0 && (!ok || core.barrierDeadline < deadline) {
+		deadline, ok = core.barrierDeadline, true
 	}
 	return deadline, ok
 }

@@ -30,7 +30,7 @@ func TestRosterKeepsAWorkerWhileItMayReconnect(t *testing.T) {
 	f.startCore()
 	f.openSession(1)
 	f.handleEvents(SessionClosed{Session: 1})
-	f.advanceTime(dispatch.MaxReconnectTimeout - 1)
+	f.advanceTime(SessionTimeout - 1)
 	require.Equal(t, []uint64{1}, f.roster.WorkerIds)
 	f.advanceTime(1)
 	require.Empty(t, f.roster.WorkerIds)
@@ -89,6 +89,7 @@ func TestCrashedWorkerDelaysNoCall(t *testing.T) {
 	f.handleEvents(WorkersCrashed{IDs: []uint64{1, 2}}) // Worker 1 has returned since the servers were asked.
 	f.advanceTime(0)
 	require.ElementsMatch(t, listBothSteps(1), f.listCalledSteps())
+	f.advanceTime(SessionTimeout)
 	require.Equal(t, []uint64{1}, f.roster.WorkerIds)
 }
 

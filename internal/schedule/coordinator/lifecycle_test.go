@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/internal/schedule/dispatch"
 )
 
 const (
@@ -29,7 +28,7 @@ func TestPauseIsSavedOnlyAfterEveryWorkerHasPassedTheBarrier(t *testing.T) {
 	require.Empty(t, f.sent.Replies)
 
 	f.handleEvents(SessionClosed{Session: 2})
-	f.advanceTime(dispatch.MaxReconnectTimeout)
+	f.advanceTime(SessionTimeout)
 	require.NoError(t, f.takeReply().Err)
 	require.Equal(t, paused, f.entry.State)
 }

@@ -59,7 +59,7 @@ type SessionCall struct {
 	Call    dispatch.CallID
 }
 
-// EndedSession is a session whose worker is drained, or else has opened a newer one.
+// EndedSession is a session whose worker is drained, or else has opened a newer one or has not echoed a barrier.
 type EndedSession struct {
 	Session   SessionID
 	IsDrained bool

@@ -96,7 +96,7 @@ func (event WorkersCrashed) applyTo(core *Core) {
 		id := dispatch.WorkerID(number)
 		_, isAwaited := core.awaitedWorkers[id] // It may have returned since the servers were asked.
 		if _, isAbsent := core.absentWorkers[id]; isAbsent && isAwaited {
-			core.removeAbsentWorker(id)
+			core.stopAwaitingWorker(id) // It stays listed for barriers, in case only the servers saw the close.
 		}
 	}
 }

@@ -62,7 +62,8 @@ func (event SessionClosed) applyTo(core *Core) {
 		if event.WasSilent {
 			core.dispatcher.ExpireWorker(core.now, closed.workerID)
 		}
-		core.removeSession(closed, dispatch.MaxReconnectTimeout)
+		// A worker that has not seen the end starts calls until its lease expires, so barriers must wait for that.
+		core.removeSession(closed, SessionTimeout)
 	}
 }
 
@@ -91,9 +92,19 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 		core.dispatcher.PreloadReports(sender.workerID, message.GetReports(), index)
 		core.dispatcher.FinishCall(core.now, sender.workerID, report)
 	}
+	if warning := message.GetWarning(); warning != "" {
+		core.reportWarning(sender.workerID, warning)
+	}
 	if number := message.GetBarrier(); number != 0 {
 		core.observeNewProgress()
 		core.acknowledgeBarriers(sender.workerID, number)
+	}
+}
+
+// reportWarning shows a fault of a worker in the log, and in the status of the runs.
+func (core *Core) reportWarning(id dispatch.WorkerID, warning string) {
+	if message := core.dispatcher.RecordWarning(id, warning); message != "" {
+		core.logger.Warn("a worker has a fault", "error", message)
 	}
 }
 

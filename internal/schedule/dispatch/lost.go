@@ -61,6 +61,9 @@ func (dispatcher *Dispatcher) recheckUnsavedResults(now time.Duration) {
 		}
 	}
 	slices.SortFunc(overdueCalls, compareCallIDs)
+	for _, call := range overdueCalls {
+		call.run.recordFailure(now, call, call.worker.formatError("it has the result, which the shard has not saved"))
+	}
 	dispatcher.recheckQueue = append(dispatcher.recheckQueue, overdueCalls...)
 }
 

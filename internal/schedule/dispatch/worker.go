@@ -148,6 +148,22 @@ func (dispatcher *Dispatcher) HoldsCalls(id WorkerID) bool {
 	return worker != nil && len(worker.calls) > 0
 }
 
+// RecordWarning makes a fault of a worker the latest error of each active run. It returns that
+// message, or "" if the worker has no session.
+func (dispatcher *Dispatcher) RecordWarning(id WorkerID, warning string) (message string) {
+	if sender := dispatcher.workers[id]; sender != nil {
+		message = sender.formatError(warning)
+		for _, run := range dispatcher.activeRuns {
+			run.statistics.LastError = message
+		}
+	}
+	return message
+}
+
+func (worker *worker) formatError(message string) string {
+	return "worker " + worker.name + ": " + message
+}
+
 // RemoveWorker ends a session whose stream has closed. Its steps are requeued after
 // the reconnect timeout, unless they are saved or announced again by then.
 func (dispatcher *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
@@ -182,9 +198,14 @@ func (dispatcher *Dispatcher) awaitEndOfOverload(now time.Duration, ended *worke
 
 // ExpireWorker ends a session that has timed out. The worker has had its time to reconnect.
 func (dispatcher *Dispatcher) ExpireWorker(now time.Duration, id WorkerID) {
+	dispatcher.DisconnectWorker(now, id, commitTimeout)
+}
+
+// DisconnectWorker ends a session. Its steps are requeued after timeout, unless they are saved or announced by then.
+func (dispatcher *Dispatcher) DisconnectWorker(now time.Duration, id WorkerID, timeout time.Duration) {
 	ended, calls := dispatcher.endSession(now, id)
 	if len(calls) > 0 {
-		deadline := now + commitTimeout
+		deadline := now + timeout
 		dispatcher.timers.schedule(deadline, func() { dispatcher.awaitEndOfOverload(deadline, ended, calls) })
 	}
 }

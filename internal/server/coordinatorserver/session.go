@@ -23,7 +23,7 @@ const (
 	minTableSlotCount = 64
 )
 
-var errReplaced = errors.New("the worker opened a newer session")
+var errReplaced = errors.New("the worker opened a newer session, or did not echo a barrier in time")
 
 // session is the coordinator's end of a Schedule stream, which any server may terminate.
 type session struct {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,6 +24,8 @@ const (
 	// A request takes no further save once it has requestTargetBytes. It needs no grant, which protects
 	// a leader from thousands of streams, because each server has only one.
 	requestTargetBytes = 1 << 20
+	// A stream that takes no request for streamOpenTimeout, as on a server that knows no leader, counts as unavailable.
+	streamOpenTimeout = time.Second
 )
 
 // forwarder merges the saves of all sessions for one shard. It makes one attempt at each. If that fails or the queue
@@ -32,6 +35,8 @@ type forwarder struct {
 	unsent           *queue[unsentSave]
 	budget           *semaphore.Weighted
 	getBatchInterval func() time.Duration
+	// isUnavailable is set from a streamOpenTimeout until that stream opens or ends. Saves are then returned at once.
+	isUnavailable atomic.Bool
 }
 
 type unsentSave struct {
@@ -43,7 +48,10 @@ type unsentSave struct {
 
 func newForwarder(shard, shardCount int, getBatchInterval func() time.Duration) *forwarder {
 	maxBytes := max(maxUnsentBytes/shardCount, requestTargetBytes)
-	return &forwarder{shard, newQueue[unsentSave](), semaphore.NewWeighted(int64(maxBytes)), getBatchInterval}
+	return &forwarder{
+		shard: shard, unsent: newQueue[unsentSave](), budget: semaphore.NewWeighted(int64(maxBytes)),
+		getBatchInterval: getBatchInterval,
+	}
 }
 
 // addSave does not block, so a stalled shard delays no report.
@@ -55,6 +63,15 @@ func (forwarder *forwarder) addSave(origin saveOrigin, request *pb.SaveRequest) 
 	}
 	dueTime := time.Now().Add(time.Duration(request.GetMaxDelayMicroseconds()) * time.Microsecond)
 	forwarder.unsent.addItem(unsentSave{origin, request.GetBatches(), dueTime}, size)
+	if forwarder.isUnavailable.Load() {
+		forwarder.returnUnsentSaves()
+	}
+}
+
+func (forwarder *forwarder) returnUnsentSaves() {
+	for _, save := range forwarder.takeSaves(math.MaxInt) {
+		save.origin.reportResult(false)
+	}
 }
 
 func (forwarder *forwarder) takeSaves(targetBytes int) []unsentSave {
@@ -66,7 +83,9 @@ func (forwarder *forwarder) takeSaves(targetBytes int) []unsentSave {
 func (forwarder *forwarder) forwardSaves(ctx context.Context, config *Config) {
 	for backoff := routing.NewRequestBackoff(); backoff.Wait(ctx) && contexts.Receive(ctx, forwarder.unsent.ready); {
 		stream := &saveStream{forwarder: forwarder}
+		openTimer := time.AfterFunc(streamOpenTimeout, stream.handleOpenTimeout)
 		_ = config.Save(ctx, forwarder.shard, stream) // A lasting error recurs on the workers, which log it.
+		openTimer.Stop()
 		stream.returnSaves()
 	}
 }
@@ -87,7 +106,16 @@ type saveStream struct {
 	// requests holds the origins of each unacknowledged request, oldest first.
 	requests            [][]saveOrigin
 	appliedRequestCount uint64
-	hasEnded            bool
+	hasOpened, hasEnded bool
+}
+
+func (stream *saveStream) handleOpenTimeout() {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	if !stream.hasOpened && !stream.hasEnded {
+		stream.isUnavailable.Store(true)
+		stream.returnUnsentSaves()
+	}
 }
 
 func (stream *saveStream) TakeRequest(ctx context.Context) (*pb.SaveRequest, error) {
@@ -113,6 +141,8 @@ func (stream *saveStream) buildRequest() (*pb.SaveRequest, error) {
 		stream.unsent.ready.Notify() // The caller may have consumed the notification for the next stream.
 		return nil, context.Canceled
 	}
+	stream.hasOpened = true
+	stream.isUnavailable.Store(false)
 	saves := stream.takeSaves(requestTargetBytes)
 	if len(saves) == 0 {
 		return nil, nil
@@ -153,8 +183,7 @@ func (stream *saveStream) returnSaves() {
 	for _, origin := range slices.Concat(stream.requests...) {
 		origin.reportResult(false)
 	}
-	for _, save := range stream.takeSaves(math.MaxInt) {
-		save.origin.reportResult(false)
-	}
+	stream.returnUnsentSaves()
+	stream.isUnavailable.Store(false)
 	stream.requests, stream.hasEnded = nil, true
 }

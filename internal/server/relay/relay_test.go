@@ -306,3 +306,26 @@ func TestInvalidMessage_EndsOnlyItsSession(t *testing.T) {
 		require.True(f, f.receiveMessage(other).IsHeartbeat)
 	})
 }
+
+func TestSaves_AreReturnedWhileTheStreamToTheLeaderDoesNotOpen(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		session := f.startSession(remoteNodeID)
+		receiveReturnedIDs := func(duration time.Duration) (ids []uint64) {
+			for startTime := time.Now(); time.Since(startTime) < duration; {
+				ids = append(ids, f.receiveMessage(session).ReturnedSaveIds...)
+			}
+			return ids
+		}
+		f.sendSave(session, 1, 100)
+		require.Equal(f, []uint64{1}, receiveReturnedIDs(2*time.Second))
+		f.sendSave(session, 2, 100)
+		require.Equal(f, []uint64{2}, receiveReturnedIDs(heartbeatDelay))
+
+		stream := <-f.saveStreams
+		go func() { _, _ = stream.TakeRequest(f.Context()) }()
+		synctest.Wait()
+		f.sendSave(session, 3, 100)
+		f.sendSave(session, 4, 100)
+		require.Empty(f, receiveReturnedIDs(time.Minute), "the leader is only slow")
+	})
+}

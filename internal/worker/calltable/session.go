@@ -80,6 +80,13 @@ func (table *Table) ExpireBarrier(barrier uint64) {
 	}
 }
 
+// ReturnConnectingCalls ends the attempts that have no connection yet. They are reported as canceled and unbilled.
+func (table *Table) ReturnConnectingCalls() {
+	for _, call := range table.listCalls(func(call *call) bool { return call.phase == phaseConnecting }) {
+		table.addAction(ActionRelease, call.Task)
+	}
+}
+
 func (table *Table) updateBarrier(call *call) {
 	if call.blockedBarrier != 0 && !call.mustPrecedeBarrier() {
 		call.blockedBarrier = 0
