@@ -86,7 +86,7 @@ func (service *service) scheduleReport(id CallID) func(time.Duration, *pb.CallRe
 				service.observeReport(start, report)
 			}
 			service.sendReport(start, report)
-			if run := service.findRun(start.Run); report.Outcome == pb.Outcome_OUTCOME_SUCCEEDED {
+			if run := service.findRun(start.Run); report.Outcome == pb.Outcome_OUTCOME_SUCCEEDED && !start.IsReplay {
 				run.Advance(start.Agent, run.GetState(start.Agent))
 			}
 		})
@@ -318,7 +318,7 @@ func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 			}
 		}
 		clear(faultShares[:])
-		service.serveCalls(maxPathSuspension + time.Minute)
+		service.serveCalls(routing.MaxSuspension + time.Minute)
 		require.Greater(property, service.serveCalls(100*time.Second), 85*service.statistics.SlotCount)
 	})
 }

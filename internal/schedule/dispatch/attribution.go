@@ -9,7 +9,7 @@ import (
 	"outstep/internal/schedule/routing"
 )
 
-// A failed call has four possible causes. Each is acted on from routing.FailureThreshold consecutive failures, and
+// A failed call has five possible causes. Each is acted on from routing.FailureThreshold consecutive failures, and
 // the action reaches no further than the cause (journal/failure-attribution.md).
 //
 //	cause     evidence                                      action
@@ -17,22 +17,26 @@ import (
 //	run       its calls are rejected, and another run's     it alone backs off, and then makes one call at a time
 //	          calls to that endpoint are not
 //	path      one worker's calls to one endpoint fail       that worker gets no calls to that endpoint
+//	route     one endpoint serves no call of one run        that run avoids it while another one works
 //	endpoint  all its calls fail                            routing avoids it, its Retry-After applies to
 //	                                                        all steps, and its run yields slots to other runs
 
 const (
-	maxPathSuspension = 10 * time.Minute
 	// recentResponseAge is less than the time in which a worker finds that a path is lost.
 	recentResponseAge = 3 * time.Second
 	// A run without a working endpoint may always use one of every slotsPerProbe slots.
 	slotsPerProbe = 64
 )
 
-// failureCause has a field set if the failure is attributed to its step or run, and not to its endpoint.
-type failureCause struct{ isStep, isRun bool }
+// failureCause has a field set if the failure is attributed to its step, run or worker, and not to its endpoint.
+type failureCause struct{ isStep, isRun, isWorker bool }
 
 // attributeOutcome processes the report of a call whose state does not reflect it yet.
 func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallReport) (cause failureCause) {
+	if call.kind == kindReplay {
+		run.finishReplay(now, call, report.GetOutcome())
+		return cause
+	}
 	attempts, retry := &call.endpoint.FirstAttempts, run.agents[call.Agent].retry
 	switch outcome := report.GetOutcome(); outcome {
 	case pb.Outcome_OUTCOME_SUCCEEDED:
@@ -40,6 +44,11 @@ func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallR
 			attempts.AddSuccess(now, call.startTime, uint64(call.id))
 		}
 		run.observeSuccess(now, call)
+	case pb.Outcome_OUTCOME_INVALID, pb.Outcome_OUTCOME_FATAL:
+		cause.isWorker = isRefusal(report) && run.countRefusal(now, call, report)
+		if !cause.isWorker {
+			run.countRouteFailure(now, call, report)
+		}
 	case pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED:
 		cause.isStep = retry != nil && outcome != pb.Outcome_OUTCOME_UNREACHABLE &&
 			retry.failureCount+1 >= routing.FailureThreshold && attempts.HaveSucceededSince(retry.firstStartTime)
@@ -50,6 +59,9 @@ func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallR
 		} else { // A server that answers only batches lets every single call time out.
 			run.rejections.isCausedByRun = false
 		}
+		if !cause.isStep {
+			run.countRouteFailure(now, call, report)
+		}
 		if cause.isStep || cause.isRun {
 			return cause
 		}
@@ -59,9 +71,21 @@ func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallR
 		// A rejection has crossed the path. The failure of a speculative call must not take a path from ordinary calls.
 		if outcome != pb.Outcome_OUTCOME_REJECTED && !call.kind.isSpeculative() {
 			run.countPathFailure(now, call, report)
+			// Only other workers have succeeded at the endpoint since this one last succeeded.
+			cause.isWorker = !call.endpoint.HasWorkingPath(&call.worker.Worker) &&
+				call.endpoint.ProgressTime > call.worker.lastSuccess.time && run.hasOtherWorker(call.getPathKey(), true)
 		}
 	}
 	return cause
+}
+
+func (run *Run) countRouteFailure(now time.Duration, call *call, report *pb.CallReport) {
+	if call.kind.isSpeculative() || report.GetHttpStatus() == statusConflict {
+		return
+	}
+	if needsHealthCheck := run.routes.ObserveFailure(now, call.startTime, call.endpoint, report); needsHealthCheck {
+		run.dispatcher.nextHealthCheckTime = now
+	}
 }
 
 // runRejections describes the rejections of a run's calls since its latest success.
@@ -114,6 +138,9 @@ func (run *Run) observeSuccess(now time.Duration, call *call) {
 		run.retries.backoffTimers.fireExpired(math.MaxInt64)
 	}
 	call.endpoint.ResetPath(&call.worker.Worker)
+	run.routes.ObserveSuccess(call.endpoint)
+	run.replay.observeSuccess(call.AgentStep)
+	delete(run.retries.refusalsByPath, call.getPathKey())
 	call.worker.lastSuccess = pathOutcome{call.endpoint, now}
 	run.retries.lastSuccessTime, run.retries.quotaErrors = now, failureSeries{}
 	delete(run.rejections.countsByEndpoint, call.endpoint)
@@ -152,30 +179,58 @@ func (run *Run) countPathFailure(now time.Duration, call *call, report *pb.CallR
 	switch recentTime := now - recentResponseAge; {
 	case report.GetIsPathLost() && endpoint.ResponseGap.StartTime > recentTime && workerSuccessTime < recentTime:
 		// Other workers reach the endpoint, and each further attempt would stall a step for seconds.
-		run.dispatcher.suspendPaths(worker, affected, now+getSuspensionAfter(min(now-call.startTime, minStallDuration)))
+		run.suspendPaths(now, worker, affected, routing.GetSuspensionAfter(min(now-call.startTime, minStallDuration)))
 	case failureCount >= routing.FailureThreshold && !mayBeCausedByStep:
 		suspension := run.dispatcher.drawBackoff(1 + failureCount/max(1, worker.SlotCount))
 		if run.retries.lastSuccessTime > call.startTime && workerSuccessTime < call.startTime {
 			// Only other workers succeeded meanwhile.
-			suspension += getSuspensionAfter(now - call.startTime)
+			suspension += routing.GetSuspensionAfter(now - call.startTime)
 		}
-		run.dispatcher.suspendPaths(worker, affected, now+suspension)
+		run.suspendPaths(now, worker, affected, suspension)
 	}
 }
 
-// getSuspensionAfter returns how long a path is suspended after a failed call that took duration.
-// A path that keeps failing then holds steps for at most a tenth of the time.
-func getSuspensionAfter(duration time.Duration) time.Duration {
-	return min(maxPathSuspension, 9*duration)
-}
-
-func (dispatcher *Dispatcher) suspendPaths(worker *worker, endpoints []*routing.Endpoint, endTime time.Duration) {
+func (run *Run) suspendPaths(now time.Duration, worker *worker, endpoints []*routing.Endpoint, duration time.Duration) {
 	for _, endpoint := range endpoints {
-		isNew := endpoint.SuspendPath(&worker.Worker, endTime)
+		isNew := endpoint.SuspendPath(&worker.Worker, now+duration)
 		if isNew {
-			dispatcher.timers.schedule(endTime, func() { endpoint.ResumePath(&worker.Worker, endTime) })
+			run.dispatcher.awaitResumption(now, pathSuspension{run.routes, worker, endpoint, now + duration})
 		}
 	}
+}
+
+// pathSuspension has the routes of the run that caused it, since a timer must not retain a removed run.
+type pathSuspension struct {
+	routes   *routing.Table
+	worker   *worker
+	endpoint *routing.Endpoint
+	endTime  time.Duration
+}
+
+// awaitResumption ends a suspension at its endTime, or within maxBackoff once the run has no other path.
+func (dispatcher *Dispatcher) awaitResumption(now time.Duration, suspension pathSuspension) {
+	deadline := min(suspension.endTime, now+maxBackoff)
+	dispatcher.timers.schedule(deadline, func() {
+		if deadline < suspension.endTime && dispatcher.hasAlternativePath(suspension) {
+			dispatcher.awaitResumption(deadline, suspension)
+		} else {
+			suspension.endpoint.ResumePath(&suspension.worker.Worker, suspension.endTime)
+		}
+	})
+}
+
+func (dispatcher *Dispatcher) hasAlternativePath(suspension pathSuspension) bool {
+	for _, route := range suspension.routes.List() {
+		if route.Endpoint != suspension.endpoint && !route.IsWorking() {
+			continue
+		}
+		for _, other := range dispatcher.workers {
+			if route.HasWorkingPath(&other.Worker) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // limitSlots sets each Run.maxSlotCount. A call to an endpoint that is failing, or has never answered, may hold

@@ -179,20 +179,6 @@ func TestAStepThatAloneIsRejectedPausesTheRunAfterTheRetryTimeout(t *testing.T) 
 	}
 }
 
-func TestAStepThatAloneIsRejectedPausesTheRunAfterAFailoverToo(t *testing.T) {
-	service := newServiceWithoutRuns(t, 4, 8)
-	service.addColdRun(20, 1000, buildModelAt("a"))
-	service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == 7 })
-	service.serveCalls(5 * time.Minute)
-	service.failOver()
-	service.addWorker(1, 8)
-	require.Zero(t, service.serveCalls(9*time.Minute), "no other step is ready")
-	require.Empty(t, service.Pauses)
-	service.serveCalls(2 * time.Minute)
-	require.Len(t, service.Pauses, 1)
-	assert.EqualValues(t, 7, service.Pauses[0].Step.Agent)
-}
-
 func TestAnOutageIsNotAttributedToAStep(t *testing.T) {
 	for _, agentCount := range []int32{1, 2, 3, 20, 40} {
 		for _, spacing := range []int32{1, 100, 1000} {

@@ -52,6 +52,7 @@ const (
 	kindAnnounced           // needs a recheck
 	kindHedge               // needs to succeed
 	kindPrediction          // needs its input to prove true
+	kindReplay              // is never saved, and its state is callCanceled from the start
 )
 
 func (kind callKind) isSpeculative() bool { return kind >= kindHedge }
@@ -108,7 +109,11 @@ func (run *Run) startCall(
 	} else {
 		dispatcher.admitCall(now, started)
 	}
-	dispatcher.setCallState(started, callRunning)
+	if kind == kindReplay {
+		dispatcher.setCallState(started, callCanceled)
+	} else {
+		dispatcher.setCallState(started, callRunning)
+	}
 	dispatcher.offerWorker(worker)
 	if !run.agents[step.Agent].HasSucceeded {
 		shiftRotation(target)
@@ -116,6 +121,7 @@ func (run *Run) startCall(
 	run.recordStart(now, started)
 
 	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step, URLIndex: target.URLIndex}
+	start.KeepsInput = run.keepsInput(started)
 	if retry := run.agents[step.Agent].retry; retry != nil {
 		start.KeyVariant, start.PreviousError = retry.keyVariant, retry.previousError
 	}
@@ -255,7 +261,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.speculation.resolveCall(call)
 	case isAttached && !call.kind.isSpeculative():
 		dispatcher.setCallState(call, callEnded)
-		run.retryStep(now, call, report, cause.isStep)
+		run.retryStep(now, call, report, cause)
 	default:
 		dispatcher.setCallState(call, callEnded)
 	}

@@ -63,6 +63,8 @@ type Start struct {
 	// Recheck marks a Start that starts no call and takes no slot: it sends the true input to an announced call.
 	Recheck   bool
 	Predicted bool
+	// With KeepsInput, the caller keeps the input. With IsReplay, it sends the one that it has kept for the step.
+	KeepsInput, IsReplay bool
 	// PredictedNeighbors must not be modified.
 	PredictedNeighbors []world.Neighbor
 }
@@ -165,6 +167,9 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	}
 	dispatcher.checkEndpoints(now)
 	dispatcher.limitSlots(now)
+	for _, run := range dispatcher.activeRuns {
+		run.startReplay(now)
+	}
 	dispatcher.startCalls(now)
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)
@@ -236,7 +241,7 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 			break
 		}
 		step, target, measurement := run.ready.Take(now, isPrefetch)
-		if target.Worker == nil {
+		if target.Worker == nil || run.yieldToRetryAfter(now, step.Agent, target) {
 			continue
 		}
 		dispatcher.startLimiter.countStart(now)

@@ -45,8 +45,10 @@ func TestAnOutageThatBeginsWithTheLastCallsOfAStepCausesNoPause(t *testing.T) {
 		service, model := newServiceWithoutRuns(t, 4, 8), buildModelAt("a")
 		model.MaxConcurrentCalls = 20
 		service.addRun(agentCount, 0, model)
+		callCount := 0
 		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
-			if start.Agent >= 20 || start.Step > 1 {
+			callCount++
+			if callCount > 20 {
 				return rejectCall(0)
 			}
 			return time.Second + time.Duration(start.Agent)*100*time.Millisecond, &pb.CallReport{}

@@ -108,6 +108,9 @@ func (run *Run) startLowestSteps(now time.Duration) {
 		}
 		route, _ := run.routes.FindFullRoute(now)
 		target := routing.Placement{Route: route, Worker: route.TakeWorker(false)}
+		if run.yieldToRetryAfter(now, step.Agent, target) {
+			continue
+		}
 		started, _ := run.startCall(now, step, kindOrdinary, target)
 		bypass.calls = append(bypass.calls, started.getAssignment())
 		bypass.startCount++

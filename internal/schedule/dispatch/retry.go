@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -26,8 +27,17 @@ type retryState struct {
 	firstStartTime time.Duration
 	// retryTime is the end of the latest backoff, including any Retry-After.
 	retryTime time.Duration
-	// rejected has only the rejections that are attributed to the step.
-	billed, invalid, rejected failureSeries
+	// delayNumber identifies that backoff, and endpoint, which may be nil, is that of the call that caused it.
+	delayNumber int
+	endpoint    *routing.Endpoint
+	// minRetryTime bounds an early end of that backoff.
+	minRetryTime time.Duration
+	// retryTimes, which may be nil, has the end of each endpoint's latest Retry-After.
+	retryTimes map[*routing.Endpoint]time.Duration
+	// rejected has only the rejections since the run's latest success.
+	billed, refused, rejected failureSeries
+	// refusals has the path of each failure in refused.
+	refusals []pathKey
 	// keyVariant and previousError change only after an invalid response.
 	keyVariant    uint64
 	previousError string
@@ -67,11 +77,17 @@ type retryTable struct {
 	// lastSuccessTime is that of any call of the run.
 	lastSuccessTime time.Duration
 	// quotaErrors has the reports with MayBeQuotaExhausted since then.
-	quotaErrors failureSeries
+	quotaErrors    failureSeries
+	refusalsByPath map[pathKey]pathRefusals
+	// hasNewRoutes is set from a change of the run's URLs until endExcludedDelays has applied it.
+	hasNewRoutes bool
 }
 
 func newRetryTable() retryTable {
-	return retryTable{states: map[*retryState]struct{}{}, delayedAgents: map[world.AgentIndex]bool{}}
+	return retryTable{
+		states: map[*retryState]struct{}{}, delayedAgents: map[world.AgentIndex]bool{},
+		refusalsByPath: map[pathKey]pathRefusals{},
+	}
 }
 
 // remove forgets a step that has been saved.
@@ -83,9 +99,11 @@ func (table *retryTable) remove(agent world.AgentIndex, retry *retryState) {
 // resetFailures ends every backoff, and gives every step its full number of attempts again.
 func (table *retryTable) resetFailures() {
 	table.lastBilledFailure, table.quotaErrors = Pause{}, failureSeries{}
+	clear(table.refusalsByPath)
 	for retry := range table.states {
 		*retry = retryState{
 			firstStartTime: retry.firstStartTime, keyVariant: retry.keyVariant, previousError: retry.previousError,
+			delayNumber: retry.delayNumber,
 		}
 	}
 	table.fireTimers(math.MaxInt64)
@@ -116,7 +134,7 @@ func (run *Run) drawStepBackoff(
 }
 
 // retryStep handles the failure of a call that has just been detached.
-func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport, isCausedByStep bool) {
+func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport, cause failureCause) {
 	// Adopted hedges look like ordinary calls, so only the last call of a step counts as its failure.
 	if report.GetOutcome() == pb.Outcome_OUTCOME_CANCELED || run.board == nil ||
 		failed.Step != run.getNextStep(failed.Agent) || run.findLeaseHolder(failed.Agent) != nil {
@@ -124,7 +142,10 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 		return
 	}
 	run.statistics.LastError = report.GetError()
-	run.recordFailure(now, failed, report.GetError())
+	if cause.isWorker {
+		run.statistics.LastError = failed.worker.formatError(report.GetError())
+	}
+	run.recordFailure(now, failed, run.statistics.LastError)
 	run.callCounters.retryCount++
 	state := &run.agents[failed.Agent]
 	if state.retry == nil {
@@ -132,28 +153,23 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 		run.retries.states[state.retry] = struct{}{}
 	}
 	retry := state.retry
-	run.countFailure(now, failed, report, isCausedByStep)
+	run.countFailure(now, failed, report, cause.isStep)
 
-	run.retries.delayedAgents[failed.Agent] = true
 	timers, retryAfter := &run.retries.backoffTimers, report.GetRetryAfter().AsDuration()
 	if retryAfter > 0 {
 		timers = &run.retries.retryAfterTimers
-	}
-	retry.retryTime = now + retryAfter + run.drawStepBackoff(now, failed, report.GetOutcome(), isCausedByStep)
-	timers.schedule(retry.retryTime, func() {
-		if state.retry == retry {
-			delete(run.retries.delayedAgents, failed.Agent)
-			run.enqueueStep(failed.Agent)
+		if retry.retryTimes == nil {
+			retry.retryTimes = map[*routing.Endpoint]time.Duration{}
 		}
-	})
+		retry.retryTimes[failed.endpoint] = now + retryAfter
+	}
+	retry.endpoint, retry.minRetryTime = failed.endpoint, now+min(retryAfter, routing.MaxGlobalRetryAfter)
+	backoff := run.drawStepBackoff(now, failed, report.GetOutcome(), cause.isStep)
+	run.delayStep(failed.Agent, timers, now+retryAfter+backoff)
 }
 
-// waitsForRetriesOnly reports whether no new step can test the service, and none has since this dispatcher took
-// over. Most agents then wait for the few failing steps, which the service has presumably failed before.
-func (run *Run) waitsForRetriesOnly() bool {
-	failingCount := len(run.retries.states)
-	return run.retries.lastSuccessTime == 0 && 2*failingCount < int(run.agentCount) &&
-		run.ready.Len()+run.callCounts.running <= failingCount-len(run.retries.delayedAgents)
+func (run *Run) getRejectionTimeout() time.Duration {
+	return max(run.model.GetRetryTimeout().AsDuration(), maxRateLimitDuration)
 }
 
 // countFailure pauses the run if no further attempt at the step is expected to succeed.
@@ -169,6 +185,10 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 		run.requestPause(pause)
 	}
 	retryTimeout := run.model.GetRetryTimeout().AsDuration()
+	if isRefusal(report) {
+		retry.refused.addFailure(now)
+		retry.refusals = append(retry.refusals, failed.getPathKey())
+	}
 	switch report.GetOutcome() {
 	case pb.Outcome_OUTCOME_FAILED:
 		retry.billed.addFailure(now)
@@ -183,20 +203,23 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 			}
 		}
 		// Other calls may use up a limit that a large request needs in full, so only the time without them counts.
-		if !isCausedByStep && !run.waitsForRetriesOnly() || run.retries.lastSuccessTime > retry.rejected.firstTime {
+		if run.retries.lastSuccessTime > retry.rejected.firstTime {
 			retry.rejected = failureSeries{}
 		}
 		retry.rejected.addFailure(now)
-		if retry.rejected.hasLasted(now, max(retryTimeout, maxRateLimitDuration)) {
+		// If most steps are rejected, a replay that succeeds may only come from a gateway's cache.
+		isException := isCausedByStep || 2*len(run.retries.states) <= int(run.agentCount)
+		if isException && retry.rejected.hasLasted(now, run.getRejectionTimeout()) && run.replay.confirmService(now) {
 			pauseRun(retry.rejected.formatSummary(now, "were rejected") + " although the service answered other steps")
 		}
 	case pb.Outcome_OUTCOME_INVALID:
 		retry.keyVariant, retry.previousError = uint64(failed.id), report.GetError()
-		retry.invalid.addFailure(now)
-		if retry.invalid.count >= maxInvalidCount {
-			pauseRun(fmt.Sprintf("%d invalid responses", retry.invalid.count))
+		if run.isRefusedEverywhere(now, retry, maxInvalidCount) {
+			pauseRun(fmt.Sprintf("%d invalid responses", retry.refused.count))
 		}
 	case pb.Outcome_OUTCOME_FATAL:
-		run.requestPause(pause)
+		if !isRefusal(report) || run.isRefusedEverywhere(now, retry, 1) {
+			run.requestPause(pause)
+		}
 	}
 }

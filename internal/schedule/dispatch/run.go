@@ -55,6 +55,7 @@ type Run struct {
 	bypass      windowBypass
 	retries     retryTable
 	rejections  runRejections
+	replay      stepReplay
 	stallTrial  stallTrial
 	speculation speculation
 	reuse       reuseQueue
@@ -157,7 +158,8 @@ func (run *Run) SetModel(model *pb.Model) {
 	routeVersion := run.routes.GetVersion()
 	run.routes.SetModel(model)
 	if run.routes.GetVersion() != routeVersion {
-		run.rejections = runRejections{}
+		run.rejections, run.retries.hasNewRoutes = runRejections{}, true
+		run.dispatcher.nextHealthCheckTime = 0
 	}
 	run.ready.SetDispatchOrder(model.GetDispatchOrder())
 	run.limiter.SetModel(model)
@@ -181,6 +183,7 @@ func (run *Run) Resume() {
 	run.cancelRetryAfter()
 	run.ledger.Resume()
 	run.retries.resetFailures()
+	run.replay.resetResults()
 }
 
 func (run *Run) requestPause(pause Pause) {

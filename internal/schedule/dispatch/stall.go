@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/bits"
 	"slices"
@@ -86,8 +87,8 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWork
 		isUnexplained := run.agents[call.Agent].HasSucceeded || now-call.startTime > defaultTimeout
 		isProbe := call.startTime > endpoint.ResponseGap.StartTime+minAge
 		isEndpointStalled := endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) &&
-			(endpoint.ResponseGap.IsStalled || (isUnexplained || isProbe) && 2*endpointCount <= routeCount) &&
-			run.routes.HasHealthyRoute()
+			(endpoint.ResponseGap.IsStalled || (isUnexplained || isProbe) && 2*endpointCount <= routeCount ||
+				isProbe && endpoint.IsFailing()) && run.routes.HasHealthyRoute()
 		// Because of shiftRotation, a worker's first agents are all slow only by chance.
 		hasNeverSucceeded := worker.lastSuccess.endpoint == nil
 		isWorkerStalled := worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold) &&
@@ -103,9 +104,9 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWork
 		gap.AbandonedCount++
 		if !isEndpointStalled {
 			endpoints := run.routes.ListEndpointsFrom(&worker.Worker)
-			run.dispatcher.suspendPaths(worker, endpoints, now+getSuspensionAfter(threshold))
+			run.suspendPaths(now, worker, endpoints, routing.GetSuspensionAfter(threshold))
 		}
-		run.repeatCall(now, call)
+		run.repeatCall(now, call, isEndpointStalled)
 	}
 }
 
@@ -132,9 +133,13 @@ func (run *Run) listOverdueCalls(now, minAge, threshold time.Duration) (calls []
 	return calls, len(endpoints), len(workers)
 }
 
-func (run *Run) repeatCall(now time.Duration, stalled *call) {
+func (run *Run) repeatCall(now time.Duration, stalled *call, isEndpointStalled bool) {
 	run.cancelCall(stalled)
-	run.statistics.LastError = "a model URL or a worker has stopped answering; its calls are being repeated elsewhere"
+	party := "worker " + stalled.worker.name
+	if route, ok := run.routes.FindRoute(stalled.endpoint); ok && isEndpointStalled {
+		party = fmt.Sprintf("model.urls[%d]", route.URLIndex)
+	}
+	run.statistics.LastError = party + " has stopped answering; its calls are being repeated elsewhere"
 	run.recordFailure(now, stalled, run.statistics.LastError)
 	run.enqueueStep(stalled.Agent)
 }
@@ -155,6 +160,7 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 		if run.isRunning() {
 			typicalLatency := run.routes.GetTypicalLatency()
 			run.routes.CheckHealth(now, typicalLatency, run.ready.GetNextMoveTime())
+			run.endExcludedDelays(now)
 			run.repeatStalledCalls(now, typicalLatency, silentWorkers)
 			run.checkWindows(now, typicalLatency)
 			lowestLatency = min(cmp.Or(lowestLatency, math.MaxInt64), max(1, typicalLatency))
@@ -167,5 +173,6 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 // needsHealthCheck reports whether nextHealthCheckTime is a deadline.
 func (run *Run) needsHealthCheck() bool {
 	return run.isRunning() && ((len(run.routes.List()) > 1 || run.callCounts.running > 0) && run.ready.Len() > 0 ||
+		(len(run.routes.List()) > 1 || run.retries.hasNewRoutes) && len(run.retries.delayedAgents) > 0 ||
 		run.callCounts.running > 0 && max(len(run.routes.List()), len(run.dispatcher.workers)) > 1)
 }

@@ -28,10 +28,14 @@ const (
 // placeStep implements Take. In order of preference, an agent gets its latest endpoint if it is warm,
 // one on its holder's machine, its latest one if that has no excess load, or the next in rotation.
 func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, routing.Placement) {
-	target, isProbe := queue.config.Routes.TakeProbe(now, isPrefetch)
-	if isProbe {
-		step, _, _ := queue.takeStep(now, target.Route, isPrefetch, true)
-		return step, target
+	if probed, isDue := queue.config.Routes.PeekProbe(now, isPrefetch); isDue {
+		if step, ok := queue.takeProbeStep(now, probed, isPrefetch); ok {
+			target, _ := queue.config.Routes.TakeProbe(now, isPrefetch)
+			return step, target
+		}
+		if !queue.config.Routes.HasOpenRoute(now, isPrefetch) {
+			return world.AgentStep{}, routing.Placement{}
+		}
 	}
 	held, _ := queue.selectHolder(now, isPrefetch)
 	if held != nil {
@@ -51,7 +55,16 @@ func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentSt
 	state, routes := queue.config.GetAgent(step.Agent), queue.config.Routes.List()
 	affinity, target := queue.getAffinity(step.Agent, state), routing.Placement{Route: next}
 	// The endpoint or the worker of a repeated step may be why it is repeated.
-	if !state.wasAttempted {
+	if state.wasAttempted {
+		if last := routes[affinity.lastIndex].Endpoint; last == next.Endpoint {
+			if other, ok := queue.config.Routes.FindOtherRoute(now, last, isPrefetch); ok {
+				target.Route = other
+			}
+		}
+		if last := affinity.workers[0]; last != nil && !isPrefetch {
+			target.SkipWorker(last)
+		}
+	} else {
 		last := routes[affinity.lastIndex]
 		if isWarm && last.IsUsable(now, isPrefetch) {
 			target.Route = last
@@ -66,6 +79,27 @@ func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentSt
 		target.Worker = target.TakeWorker(isPrefetch)
 	}
 	return step, target
+}
+
+// takeProbeStep dequeues a step that may test an avoided route. While the other agents wait for one step, it would be
+// every probe and never reach a healthy route. So a repeated step qualifies only after an attempt at a healthy one.
+func (queue *Queue) takeProbeStep(now time.Duration, probed routing.Route, isPrefetch bool) (world.AgentStep, bool) {
+	const maxComparisonCount = 64
+	repeats := queue.repeats
+	queue.repeats = nil
+	step, _, ok := queue.takeStep(now, probed, isPrefetch, true)
+	queue.repeats = repeats
+	if ok {
+		return step, true
+	}
+	for _, step := range repeats[:min(len(repeats), maxComparisonCount)] {
+		state := queue.config.GetAgent(step.Agent)
+		if queue.isQueued(step) && queue.config.Routes.List()[queue.getAffinity(step.Agent, state).lastIndex].IsHealthy() {
+			queue.Remove(state)
+			return step, true
+		}
+	}
+	return world.AgentStep{}, false
 }
 
 // findHolderRoute keeps an agent that fetches its private value on its holder's machine, if the URLs are loopback.

@@ -48,6 +48,7 @@ func (cluster *Cluster) AddWorker(worker *Worker, machineName string) {
 		cluster.machines[machineName] = added
 		for _, table := range cluster.tables {
 			table.addRoutes(added)
+			table.indexRoutes()
 		}
 		cluster.applyFixedLimits()
 	}
@@ -86,6 +87,7 @@ func (cluster *Cluster) RemoveMachineIfEmpty(removed *Worker) {
 	delete(cluster.machines, host.name)
 	for _, table := range cluster.tables {
 		table.routes = slices.DeleteFunc(table.routes, func(other Route) bool { return other.shared == &host.pool })
+		table.indexRoutes()
 		table.version++
 	}
 	cluster.deleteUnusedEndpoints()

@@ -164,26 +164,45 @@ func (table *Table) CheckHealth(now, typicalLatency, nextMoveTime time.Duration)
 	table.hasSaturatedRoute = slices.ContainsFunc(table.routes, Route.IsSaturated)
 	for _, route := range table.routes {
 		route.rejoinSharedPoolIfHealthy()
+		route.failures.isAvoided = route.failures.isAvoided && len(table.routes) > 1
 	}
 	if len(table.routes) < 2 {
 		return
 	}
 	for _, route := range table.routes {
-		previous := route.condition
+		wasHealthy := route.GetCondition() == ConditionHealthy
 		route.condition = route.getCondition(now, typicalLatency)
+		route.failures.isUnavailable = route.failures.showsUnavailable(now, typicalLatency)
 		if time.Duration(route.meanModelLatency.Value) <= max(slowLatencyRatio*typicalLatency, minSlowLatency) {
 			route.fastModelTime = now
 		}
 		if route.condition == ConditionSlow && route.isNeededByHolders(now, nextMoveTime) {
 			route.condition = ConditionHealthy
 		}
-		switch {
-		case route.condition == ConditionHealthy:
-			table.hasHealthyRoute = table.hasHealthyRoute || route.RunningCount > 0 || route.pool.peek() != nil ||
-				route.shared.scope == scopeCluster
-		case previous == ConditionHealthy:
+		if wasHealthy && route.condition != ConditionHealthy {
 			route.scheduleProbe(now)
-		case now >= route.nextProbeTime:
+		}
+	}
+	table.compareRoutes(now)
+}
+
+// compareRoutes decides which routes get only probes. A route is slow or avoided only beside a better one.
+func (table *Table) compareRoutes(now time.Duration) {
+	table.hasHealthyRoute = slices.ContainsFunc(table.routes, Route.IsWorking)
+	hasFastRoute := slices.ContainsFunc(table.routes, func(route Route) bool {
+		return route.condition == ConditionHealthy && route.IsWorking()
+	})
+	for _, route := range table.routes {
+		if !hasFastRoute && route.IsWorking() {
+			route.condition = ConditionHealthy
+		}
+		failures, wasAvoided := route.failures, route.IsAvoided()
+		failures.isAvoided = failures.isUnavailable && table.hasHealthyRoute
+		if failures.isAvoided && !wasAvoided {
+			failures.avoidTime = now
+			route.scheduleProbe(now)
+		}
+		if route.GetCondition() != ConditionHealthy && now >= route.nextProbeTime {
 			table.dueProbes = append(table.dueProbes, route)
 		}
 	}
@@ -218,24 +237,38 @@ func (endpoint *Endpoint) getCondition(now, typicalLatency time.Duration) Condit
 }
 
 // scheduleProbe backs off exponentially, since the interval is the time for which the endpoint has been down.
-func (endpoint *Endpoint) scheduleProbe(now time.Duration) {
-	interval := 2 * time.Duration(endpoint.meanLatency.Value)
-	if endpoint.condition == ConditionDown {
-		interval, _ = endpoint.ResponseGap.measure(now, endpoint.RunningCount)
-		excessCount := min(max(0, endpoint.consecutiveFailureCount-FailureThreshold), 4)
+func (route Route) scheduleProbe(now time.Duration) {
+	interval := 2 * time.Duration(route.meanLatency.Value)
+	if route.GetCondition() == ConditionDown {
+		interval, _ = route.ResponseGap.measure(now, route.RunningCount)
+		excessCount := min(max(0, max(route.consecutiveFailureCount, route.failures.count)-FailureThreshold), 4)
 		interval = max(interval/2, minProbeInterval<<excessCount)
 	}
-	endpoint.nextProbeTime = now + min(max(interval, minProbeInterval), maxProbeInterval)
+	probeTime := &route.nextProbeTime
+	if route.condition == ConditionHealthy { // Each run probes for itself.
+		probeTime = &route.failures.minProbeTime
+	}
+	*probeTime = now + min(max(interval, minProbeInterval), maxProbeInterval)
 }
 
 // findProbe returns the index in dueProbes of an endpoint that can start a call, or -1.
 func (table *Table) findProbe(now time.Duration, isPrefetch bool) int {
-	return slices.IndexFunc(table.dueProbes, func(due Route) bool { return due.canStartCall(now, isPrefetch) })
+	return slices.IndexFunc(table.dueProbes, func(due Route) bool {
+		return now >= due.failures.minProbeTime && due.canStartCall(now, isPrefetch)
+	})
 }
 
 // HasDueProbe reports whether TakeProbe would return a slot.
 func (table *Table) HasDueProbe(now time.Duration, isPrefetch bool) bool {
 	return table.findProbe(now, isPrefetch) >= 0
+}
+
+// PeekProbe returns the route of TakeProbe.
+func (table *Table) PeekProbe(now time.Duration, isPrefetch bool) (Route, bool) {
+	if index := table.findProbe(now, isPrefetch); index >= 0 {
+		return table.dueProbes[index], true
+	}
+	return Route{}, false
 }
 
 // TakeProbe returns a free slot at an avoided endpoint that is due for a call.

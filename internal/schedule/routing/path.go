@@ -82,9 +82,11 @@ func (endpoint *Endpoint) rejoinSharedPool() {
 	}
 }
 
-// ResetPaths forgets the failures of all paths. Each degraded endpoint of a paused run would slow the other runs.
+// ResetPaths forgets the failures of all paths and routes. Each degraded endpoint of a paused run would slow the
+// other runs.
 func (table *Table) ResetPaths() {
 	for _, route := range table.routes {
+		*route.failures = routeFailures{}
 		route.rejoinSharedPool()
 	}
 }
@@ -99,6 +101,13 @@ func (endpoint *Endpoint) CountPathFailure(worker *Worker) int {
 	failed := endpoint.ensurePath(worker)
 	failed.failureCount++
 	return failed.failureCount
+}
+
+// HasWorkingPath reports whether the worker takes tasks, and its path is neither failing nor suspended.
+func (endpoint *Endpoint) HasWorkingPath(worker *Worker) bool {
+	path := endpoint.paths[worker]
+	return worker.SlotCount > 0 && endpoint.IsReachableFrom(worker) &&
+		(path == nil || path.failureCount < FailureThreshold && path.suspensionEndTime == 0)
 }
 
 // ResetPath makes the worker's path healthy. It precedes ObserveEnd for a success, and the caller then offers the

@@ -9,7 +9,8 @@ import (
 // Route is one of a table's endpoints.
 type Route struct {
 	*Endpoint
-	table *Table
+	table    *Table
+	failures *routeFailures
 	// URLIndex is an index of Model.Urls.
 	URLIndex int32
 }
@@ -20,20 +21,28 @@ type Placement struct {
 	Worker *Worker
 }
 
+// GetCondition is that of the endpoint, unless the run avoids the route.
+func (route Route) GetCondition() Condition {
+	if route.IsAvoided() {
+		return ConditionDown
+	}
+	return route.condition
+}
+
 // IsHealthy is false while the endpoint's agents should move to other endpoints, instead of waiting for it.
 func (route Route) IsHealthy() bool {
-	return route.condition == ConditionHealthy || !route.table.hasHealthyRoute
+	return route.GetCondition() == ConditionHealthy || !route.table.hasHealthyRoute
 }
 
 // IsOpen reports whether a call can start now on a free slot, or with isPrefetch, as a waiting task.
 func (route Route) IsOpen(now time.Duration, isPrefetch bool) bool {
 	return route.canStartCall(now, isPrefetch) &&
-		(route.IsHealthy() || route.condition == ConditionSlow && !isPrefetch && !route.hasBetterRoute(now))
+		(route.IsHealthy() || route.GetCondition() == ConditionSlow && !isPrefetch && !route.hasBetterRoute(now))
 }
 
 func (slow Route) hasBetterRoute(now time.Duration) bool {
 	return slices.ContainsFunc(slow.table.routes, func(other Route) bool {
-		return other.condition == ConditionHealthy && other.canStartCall(now, false) &&
+		return other.GetCondition() == ConditionHealthy && other.canStartCall(now, false) &&
 			(!other.IsSaturated() || other.CallCount <= slow.CallCount)
 	})
 }

@@ -15,7 +15,9 @@ type Table struct {
 	cluster *Cluster
 	model   *pb.Model
 	routes  []Route
-	version int32
+	// byEndpoint indexes routes.
+	byEndpoint map[*Endpoint]Route
+	version    int32
 	// cursor is the index of the route whose turn is next.
 	cursor int
 	// These are the result of the latest CheckHealth.
@@ -52,6 +54,7 @@ func (table *Table) SetModel(model *pb.Model) {
 	for _, name := range slices.Sorted(maps.Keys(table.cluster.machines)) {
 		table.addRoutes(table.cluster.machines[name])
 	}
+	table.indexRoutes()
 	table.cluster.deleteUnusedEndpoints()
 }
 
@@ -83,9 +86,27 @@ func (table *Table) addRoutes(host *machine) {
 		cluster.endpoints[key].UpdateController(func(controller admission.Controller) {
 			controller.AssumeCapacity(float64(table.model.GetMaxConcurrentCalls()) / float64(len(urls)))
 		})
-		table.routes = append(table.routes, Route{cluster.endpoints[key], table, int32(index)})
+		added := Route{cluster.endpoints[key], table, &routeFailures{}, int32(index)}
+		if previous, ok := table.FindRoute(added.Endpoint); ok {
+			added.failures = previous.failures
+		}
+		table.routes = append(table.routes, added)
 		table.version++
 	}
+}
+
+// indexRoutes follows each change of routes.
+func (table *Table) indexRoutes() {
+	table.byEndpoint = make(map[*Endpoint]Route, len(table.routes))
+	for _, route := range table.routes {
+		table.byEndpoint[route.Endpoint] = route
+	}
+}
+
+// FindRoute returns the route that leads to endpoint, which may be nil.
+func (table *Table) FindRoute(endpoint *Endpoint) (Route, bool) {
+	route, ok := table.byEndpoint[endpoint]
+	return route, ok
 }
 
 // FindEndpoint returns the endpoint that the worker calls for an index of Model.Urls, or nil.
@@ -100,7 +121,8 @@ func (table *Table) FindEndpoint(urlIndex int32, worker *Worker) *Endpoint {
 
 // Contains reports whether a route leads to endpoint, which may be nil.
 func (table *Table) Contains(endpoint *Endpoint) bool {
-	return slices.ContainsFunc(table.routes, func(route Route) bool { return route.Endpoint == endpoint })
+	_, ok := table.FindRoute(endpoint)
+	return ok
 }
 
 // ListEndpointsFrom returns the endpoints that the worker can reach.
@@ -171,6 +193,18 @@ func (table *Table) FindFullRoute(now time.Duration) (best Route, ok bool) {
 	return best, ok
 }
 
+// FindOtherRoute returns the least loaded open route that does not lead to excluded.
+func (table *Table) FindOtherRoute(now time.Duration, excluded *Endpoint, isPrefetch bool) (best Route, ok bool) {
+	for offset := range table.routes {
+		candidate := table.routes[(table.cursor+offset)%len(table.routes)]
+		if candidate.Endpoint != excluded && (!ok || candidate.CallCount < best.CallCount) &&
+			candidate.IsOpen(now, isPrefetch) {
+			best, ok = candidate, true
+		}
+	}
+	return best, ok
+}
+
 // FindRouteFrom returns the least loaded usable route that worker can reach.
 func (table *Table) FindRouteFrom(now time.Duration, worker *Worker, isPrefetch bool) (best Route, ok bool) {
 	for _, candidate := range table.routes {
@@ -185,6 +219,6 @@ func (table *Table) FindRouteFrom(now time.Duration, worker *Worker, isPrefetch 
 // CanCallFrom is false for a worker that is nil, has left or is failing, or whose endpoints are all down.
 func (table *Table) CanCallFrom(worker *Worker) bool {
 	return slices.ContainsFunc(table.routes, func(route Route) bool {
-		return route.CanUseWorker(worker) && (route.condition != ConditionDown || !table.hasHealthyRoute)
+		return route.CanUseWorker(worker) && (route.GetCondition() != ConditionDown || !table.hasHealthyRoute)
 	})
 }

@@ -1,0 +1,155 @@
+package dispatch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+func buildRefusal(outcome pb.Outcome, status int32) responder {
+	return func(Start) (time.Duration, *pb.CallReport) {
+		return time.Millisecond, &pb.CallReport{Outcome: outcome, HttpStatus: status, Unbilled: status == 0}
+	}
+}
+
+var refusalsByName = map[string]responder{
+	"401": buildRefusal(pb.Outcome_OUTCOME_INVALID, 401), "404": buildRefusal(pb.Outcome_OUTCOME_INVALID, 404),
+	"not JSON": buildRefusal(pb.Outcome_OUTCOME_INVALID, 200), "TLS": buildRefusal(pb.Outcome_OUTCOME_FATAL, 0),
+}
+
+// townShapes has crowds and isolated agents, which fill the 32 slots of these tests or do not.
+var townShapes = []struct{ agentCount, spacing int32 }{{1, 1}, {2, 1}, {20, 1}, {33, 1}, {20, 1000}, {200, 1000}}
+
+func TestARunKeepsItsRateWithOneBrokenURLAndUsesItAgainLater(t *testing.T) {
+	faults := map[string]responder{
+		"drops packets":   buildResponder(5*time.Second, pb.Outcome_OUTCOME_UNREACHABLE),
+		"504":             buildResponder(6*time.Second, pb.Outcome_OUTCOME_FAILED),
+		"hangs":           buildResponder(time.Minute, pb.Outcome_OUTCOME_FAILED),
+		"slow 503":        buildResponder(5*time.Second, pb.Outcome_OUTCOME_REJECTED),
+		"503":             buildRejection(0),
+		"Retry-After: 10": buildRejection(10 * time.Second), "Retry-After: 3600": buildRejection(time.Hour),
+		"404": refusalsByName["404"], "not JSON": refusalsByName["not JSON"],
+	}
+	for name, respond := range faults {
+		for _, shape := range townShapes {
+			t.Run(fmt.Sprint(name, shape), func(t *testing.T) {
+				service := newServiceWithoutRuns(t, 4, 8)
+				run := service.addColdRun(shape.agentCount, shape.spacing, buildModelAt("a", "b"))
+				expectedCount := 3 * service.serveCalls(time.Minute)
+				service.injectFault(respond, func(start Start) bool { return start.URLIndex == 0 })
+				service.serveCalls(4 * time.Minute)
+				assert.Greater(t, service.serveCalls(3*time.Minute), expectedCount*60/100)
+				require.Empty(t, service.Pauses)
+				if shape.agentCount <= 2 { // They may never call that URL again.
+					return
+				}
+				assert.EqualValues(t, 1, run.BuildCallMetrics().FailingEndpointCount)
+				service.respond = respondInASecond
+				service.serveCalls(70 * time.Second)
+				assert.Zero(t, run.BuildCallMetrics().FailingEndpointCount)
+			})
+		}
+	}
+}
+
+func TestAMisconfiguredWorkerIsNamedAndPausesNoRun(t *testing.T) {
+	for name, respond := range refusalsByName {
+		for _, shape := range townShapes {
+			for _, healthyDuration := range []time.Duration{0, time.Minute} {
+				t.Run(fmt.Sprint(name, shape, healthyDuration), func(t *testing.T) {
+					service, isBroken := newServiceWithoutRuns(t, 5, 8), false
+					run := service.addColdRun(shape.agentCount, shape.spacing, buildModelAt("a"))
+					service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+						if isBroken && start.Worker == 1 {
+							return respond(start)
+						}
+						latency, report := respondInASecond(start)
+						return 10 * latency, report
+					}
+					service.serveCalls(healthyDuration)
+					isBroken = true
+					service.serveCalls(5 * time.Minute)
+					if service.counts[pb.Outcome_OUTCOME_INVALID] > maxInvalidCount {
+						assert.Contains(t, run.GetStatistics().LastError, "worker")
+					}
+					assert.Greater(t, service.serveCalls(5*time.Minute), 15*int(min(shape.agentCount, 32)))
+					assert.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_INVALID], 5*8, "one call a slot and minute")
+					require.Empty(t, service.Pauses)
+				})
+			}
+		}
+	}
+}
+
+func TestRefusalsOnEveryPathStillPauseTheRunSoon(t *testing.T) {
+	for name, respond := range refusalsByName {
+		for _, shape := range townShapes {
+			for _, workerCount := range []int{2, 100} {
+				for _, isOneStep := range []bool{false, true} {
+					t.Run(fmt.Sprint(name, shape, workerCount, isOneStep), func(t *testing.T) {
+						service := newServiceWithoutRuns(t, workerCount, 8)
+						service.addColdRun(shape.agentCount, shape.spacing, buildModelAt("a", "b"))
+						service.serveCalls(5 * time.Second)
+						service.injectFault(respond, func(start Start) bool { return !isOneStep || start.Agent == 0 })
+						service.serveCalls(30 * time.Second)
+						require.Len(t, service.Pauses, 1)
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestTheRetryAfterOfAURLEndsWhenTheRunGetsAnother(t *testing.T) {
+	for _, model := range []*pb.Model{buildModelAt("b"), buildModelAt("a", "b")} {
+		service := newServiceWithoutRuns(t, 4, 8)
+		run := service.addColdRun(20, 1, buildModelAt("a"))
+		service.respond = buildRejection(10 * time.Hour)
+		service.serveCalls(time.Minute)
+		service.injectFault(buildRejection(10*time.Hour),
+			func(start Start) bool { return model.Urls[start.URLIndex] == "http://a.invalid" })
+		run.SetModel(model)
+		assert.Greater(t, service.serveCalls(10*time.Second), 5*20, model.Urls)
+	}
+}
+
+func TestTheLastWorkerDoesNotStaySuspended(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 1)
+	service.addColdRun(10, 1000, buildModelAt("a"))
+	service.serveCalls(10 * time.Second)
+	service.injectFault(buildResponder(time.Minute, pb.Outcome_OUTCOME_FAILED),
+		func(start Start) bool { return start.Worker == 2 })
+	service.serveCalls(3*time.Minute + 10*time.Second)
+	service.respond = respondInASecond
+	require.Less(t, service.serveCalls(time.Minute), 70, "worker 2 is suspended")
+	service.DrainWorker(1)
+	require.Greater(t, service.serveCalls(20*time.Second), 10)
+}
+
+func TestAStepDoesNotReturnToAURLBeforeItsRetryAfter(t *testing.T) {
+	service := newServiceWithoutRuns(t, 4, 8)
+	service.addColdRun(20, 1, buildModelAt("a", "b"))
+	var attemptCounts [2]int
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		isFailingStep := start.Agent == 0 && start.Step == 5
+		if isFailingStep {
+			attemptCounts[start.URLIndex]++
+		}
+		switch {
+		case start.URLIndex == 0:
+			return rejectCall(time.Hour)
+		case isFailingStep:
+			return rejectCall(0)
+		default:
+			return respondInASecond(start)
+		}
+	}
+	service.serveCalls(5 * time.Minute)
+	require.LessOrEqual(t, attemptCounts[0], 1)
+	require.Greater(t, attemptCounts[1], 20)
+}

@@ -1,0 +1,56 @@
+package dispatch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"outstep/internal/schedule/routing"
+	"outstep/internal/world"
+)
+
+// delayStep keeps the agent's next step, which has failed, out of the ready queue until retryTime.
+func (run *Run) delayStep(agent world.AgentIndex, timers *timerHeap, retryTime time.Duration) {
+	retry := run.agents[agent].retry
+	delayNumber := retry.delayNumber + 1
+	run.retries.delayedAgents[agent], retry.retryTime, retry.delayNumber = true, retryTime, delayNumber
+	timers.schedule(retryTime, func() { run.endDelay(agent, retry, delayNumber) })
+}
+
+// endExcludedDelays ends the delay of each step whose latest endpoint the run avoids or no longer has.
+// That endpoint's Retry-After does not apply to the others.
+func (run *Run) endExcludedDelays(now time.Duration) {
+	if !run.retries.hasNewRoutes && !slices.ContainsFunc(run.routes.List(), routing.Route.IsAvoided) {
+		return
+	}
+	isPending := false
+	for _, agent := range slices.Sorted(maps.Keys(run.retries.delayedAgents)) {
+		switch retry := run.agents[agent].retry; {
+		case !run.isRouteExcluded(retry.endpoint):
+		case now < retry.minRetryTime:
+			isPending = true
+		default:
+			run.endDelay(agent, retry, retry.delayNumber)
+		}
+	}
+	run.retries.hasNewRoutes = run.retries.hasNewRoutes && isPending
+}
+
+func (run *Run) endDelay(agent world.AgentIndex, retry *retryState, delayNumber int) {
+	if run.agents[agent].retry == retry && retry.delayNumber == delayNumber {
+		delete(run.retries.delayedAgents, agent)
+		run.enqueueStep(agent)
+	}
+}
+
+// yieldToRetryAfter delays a step again, and gives back target, if that endpoint's Retry-After still applies to it.
+func (run *Run) yieldToRetryAfter(now time.Duration, agent world.AgentIndex, target routing.Placement) bool {
+	state := &run.agents[agent]
+	if state.retry == nil || now >= state.retry.retryTimes[target.Endpoint] {
+		return false
+	}
+	run.dispatcher.cluster.OfferWorker(target.Worker)
+	run.ready.Remove(&state.Agent)
+	run.delayStep(agent, &run.retries.retryAfterTimers, now+run.dispatcher.drawBackoff(state.retry.failureCount))
+	return true
+}

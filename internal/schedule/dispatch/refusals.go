@@ -1,0 +1,122 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/routing"
+)
+
+// A refusal is an attempt that would end alike if it were repeated unchanged: an invalid response, or a fatal error
+// before any response. A few refusals of a step pause its run. But one worker without a key or a certificate, or one
+// URL that answers 404, refuses every step at once, and so attracts the retries. Such refusals do not count.
+const (
+	statusUnauthorized = 401
+	// maxRefusalSuspension bounds the time in which a refusing path gets no call.
+	maxRefusalSuspension = time.Minute
+)
+
+// pathKey names a worker process and an endpoint, which may be nil.
+type pathKey struct {
+	workerID WorkerID
+	endpoint *routing.Endpoint
+}
+
+func (call *call) getPathKey() pathKey { return pathKey{WorkerID(call.worker.ID), call.endpoint} }
+
+// pathRefusals counts the refusals of a run's calls on one path, since its latest success there.
+type pathRefusals struct {
+	count int
+	// thresholdTime is when count reached routing.FailureThreshold.
+	thresholdTime time.Duration
+}
+
+func isRefusal(report *pb.CallReport) bool {
+	return report.GetOutcome() == pb.Outcome_OUTCOME_INVALID ||
+		report.GetOutcome() == pb.Outcome_OUTCOME_FATAL && report.GetHttpStatus() == 0 && !report.MayBeBilled()
+}
+
+// countRefusal suspends a path that is blamed, and reports whether it is.
+func (run *Run) countRefusal(now time.Duration, call *call, report *pb.CallReport) bool {
+	key, retry := call.getPathKey(), run.agents[call.Agent].retry
+	if !call.state.isAttached() || call.kind.isSpeculative() || run.paused || run.isRouteExcluded(call.endpoint) {
+		return false
+	}
+	refusals := run.retries.refusalsByPath[key]
+	if refusals.count < routing.FailureThreshold {
+		refusals.thresholdTime = now
+	}
+	// A step that another path has refused is no evidence against this one.
+	isAtOtherPath := func(other pathKey) bool { return other != key }
+	if retry == nil || refusals.count >= routing.FailureThreshold || !slices.ContainsFunc(retry.refusals, isAtOtherPath) {
+		refusals.count++
+	}
+	lacksSettings := report.GetOutcome() == pb.Outcome_OUTCOME_FATAL || report.GetHttpStatus() == statusUnauthorized
+	if hasNeverSucceeded := call.worker.lastSuccess.endpoint == nil; hasNeverSucceeded && lacksSettings {
+		refusals.count = max(refusals.count, routing.FailureThreshold)
+	}
+	run.retries.refusalsByPath[key] = refusals
+	if !run.isPathBlamed(key) {
+		return false
+	}
+	call.endpoint.CountPathFailure(&call.worker.Worker)
+	suspension := run.dispatcher.drawBackoff(1) + min(now-refusals.thresholdTime, maxRefusalSuspension)
+	run.suspendPaths(now, call.worker, []*routing.Endpoint{call.endpoint}, suspension)
+	return true
+}
+
+// isRouteExcluded reports whether the run's steps are now retried at other endpoints than this one.
+func (run *Run) isRouteExcluded(endpoint *routing.Endpoint) bool {
+	route, ok := run.routes.FindRoute(endpoint)
+	return endpoint != nil && (!ok || route.IsAvoided())
+}
+
+// isPathBlamed ignores idle workers until the run has had a success, since the fault is then likely common to all.
+func (run *Run) isPathBlamed(key pathKey) bool {
+	return run.retries.refusalsByPath[key].count >= routing.FailureThreshold &&
+		run.hasOtherWorker(key, run.retries.lastSuccessTime > 0)
+}
+
+// hasOtherWorker reports whether another worker may serve the run at the path's endpoint.
+// Unless includesIdle is set, it must be making a first attempt.
+func (run *Run) hasOtherWorker(key pathKey, includesIdle bool) bool {
+	isFirstAttempt := func(call *call) bool {
+		return call.run == run && call.state == callRunning && run.agents[call.Agent].retry == nil
+	}
+	for id, other := range run.dispatcher.workers {
+		if id != key.workerID && key.endpoint != nil && key.endpoint.CanUseWorker(&other.Worker) &&
+			run.retries.refusalsByPath[pathKey{id, key.endpoint}].count < routing.FailureThreshold &&
+			(includesIdle || slices.ContainsFunc(other.calls, isFirstAttempt)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isRefusedEverywhere reports whether a step has had minCount refusals that no worker or URL explains. They must
+// come from two workers and from two endpoints, if the run has that many that work.
+func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCount int) bool {
+	workerIDs := map[WorkerID]bool{}
+	var unexplained []pathKey
+	for _, key := range retry.refusals {
+		workerIDs[key.workerID] = true
+		if !run.isRouteExcluded(key.endpoint) && !run.isPathBlamed(key) {
+			unexplained = append(unexplained, key)
+		}
+	}
+	// These two limits bound the attempts at a step if the explanations are wrong.
+	if len(workerIDs) >= maxFailureCount || retry.refused.hasLasted(now, run.model.GetRetryTimeout().AsDuration()) {
+		return true
+	}
+	if len(unexplained) < minCount {
+		return false
+	}
+	first := unexplained[0]
+	hasTwoWorkers := slices.ContainsFunc(unexplained, func(key pathKey) bool { return key.workerID != first.workerID })
+	hasTwoEndpoints := slices.ContainsFunc(unexplained, func(key pathKey) bool { return key.endpoint != first.endpoint })
+	hasOtherRoute := slices.ContainsFunc(run.routes.List(), func(route routing.Route) bool {
+		return route.Endpoint != first.endpoint && route.IsWorking()
+	})
+	return (hasTwoWorkers || !run.hasOtherWorker(first, true)) && (hasTwoEndpoints || !hasOtherRoute)
+}
