@@ -50,8 +50,8 @@ func TestConnection_UsesTheControlSocketWhileNoOtherCanBeOpened(t *testing.T) {
 		require.Eventually(t, func() bool {
 			ctx, cancel := context.WithTimeout(t.Context(), socketTimeout/4)
 			defer cancel()
-			// The test node does not implement method, so this code is its answer.
-			return status.Code(connection.Invoke(ctx, method, &emptypb.Empty{}, &emptypb.Empty{})) == codes.Unimplemented
+			err := connection.Invoke(ctx, method, &emptypb.Empty{}, &emptypb.Empty{})
+			return status.Code(err) == codes.Unimplemented // This is the test node's answer.
 		}, 30*time.Second, time.Millisecond, method)
 		require.True(t, connection.HasSocketTimeout(method))
 	}

@@ -52,7 +52,8 @@ func (core *Core) sendBarrier() {
 		core.barrierDeadline = core.now + barrierTimeout
 	}
 	sent := &barrier{
-		number: core.lastBarrierNumber, pendingWorkers: maps.Clone(core.listedWorkers), callbacks: core.barrierCallbacks,
+		number: core.lastBarrierNumber, pendingWorkers: maps.Clone(core.listedWorkers),
+		callbacks: core.barrierCallbacks,
 	}
 	core.barrierCallbacks, core.sentBarriers = nil, append(core.sentBarriers, sent)
 	core.output.Barrier = sent.number

@@ -49,7 +49,8 @@ func (run *Run) countRefusal(now time.Duration, call *call, report *pb.CallRepor
 	}
 	// A step that another path has refused is no evidence against this one.
 	isAtOtherPath := func(other pathKey) bool { return other != key }
-	if retry == nil || refusals.count >= routing.FailureThreshold || !slices.ContainsFunc(retry.refusals, isAtOtherPath) {
+	if retry == nil || refusals.count >= routing.FailureThreshold ||
+		!slices.ContainsFunc(retry.refusals, isAtOtherPath) {
 		refusals.count++
 	}
 	lacksSettings := report.GetOutcome() == pb.Outcome_OUTCOME_FATAL || report.GetHttpStatus() == statusUnauthorized
@@ -114,9 +115,9 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 	}
 	first := unexplained[0]
 	hasTwoWorkers := slices.ContainsFunc(unexplained, func(key pathKey) bool { return key.workerID != first.workerID })
-	hasTwoEndpoints := slices.ContainsFunc(unexplained, func(key pathKey) bool { return key.endpoint != first.endpoint })
+	hasTwoURLs := slices.ContainsFunc(unexplained, func(key pathKey) bool { return key.endpoint != first.endpoint })
 	hasOtherRoute := slices.ContainsFunc(run.routes.List(), func(route routing.Route) bool {
 		return route.Endpoint != first.endpoint && route.IsWorking()
 	})
-	return (hasTwoWorkers || !run.hasOtherWorker(first, true)) && (hasTwoEndpoints || !hasOtherRoute)
+	return (hasTwoWorkers || !run.hasOtherWorker(first, true)) && (hasTwoURLs || !hasOtherRoute)
 }

@@ -94,7 +94,8 @@ func (queue *Queue) takeProbeStep(now time.Duration, probed routing.Route, isPre
 	}
 	for _, step := range repeats[:min(len(repeats), maxComparisonCount)] {
 		state := queue.config.GetAgent(step.Agent)
-		if queue.isQueued(step) && queue.config.Routes.List()[queue.getAffinity(step.Agent, state).lastIndex].IsHealthy() {
+		last := queue.config.Routes.List()[queue.getAffinity(step.Agent, state).lastIndex]
+		if queue.isQueued(step) && last.IsHealthy() {
 			queue.Remove(state)
 			return step, true
 		}
