@@ -5,10 +5,21 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestADuplicateSIGTERMIsNoSecondRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signals, startTime := make(chan os.Signal, 1), time.Now()
+		signals <- syscall.SIGTERM
+		time.AfterFunc(time.Minute, func() { signals <- syscall.SIGTERM })
+		waitForSecondRequest(signals)
+		require.Equal(t, time.Minute, time.Since(startTime))
+	})
+}
 
 func TestSIGTERMDuringWritesToAClosedPeerDoesNotKillTheProcess(t *testing.T) {
 	const childVariable = "OUTSTEP_TEST_SIGNAL_CHILD"

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,6 +73,15 @@ func (local *localRun) repeatCommand(arguments ...string) *process {
 	return startOutstep(local.t, append(local.command.Args[1:], arguments...)...)
 }
 
+func (local *localRun) waitUntilDraining() {
+	for _, name := range []string{"worker-1.log", "worker-2.log"} {
+		waitUntil(local.t, "the worker is draining", func() bool {
+			log, _ := os.ReadFile(filepath.Join(local.directory, "logs", name))
+			return strings.Contains(string(log), "draining")
+		})
+	}
+}
+
 func TestRunDrainsOnInterruptAndResumes(t *testing.T) {
 	local := startLocalRun(t)
 	children := local.listChildren()
@@ -82,12 +92,7 @@ func TestRunDrainsOnInterruptAndResumes(t *testing.T) {
 	require.Contains(t, runOutstep(t, "status", "town", "--data-dir", local.directory), "running")
 
 	local.signalGroup(syscall.SIGINT)
-	for _, name := range []string{"worker-1.log", "worker-2.log"} {
-		waitUntil(t, "the worker is draining", func() bool {
-			log, _ := os.ReadFile(filepath.Join(local.directory, "logs", name))
-			return strings.Contains(string(log), "draining")
-		})
-	}
+	local.waitUntilDraining()
 	close(local.release)
 	local.requireExit(1, "interrupted", "same command")
 	require.Zero(t, countLiveProcesses(children))
@@ -104,6 +109,24 @@ func TestRunDrainsOnInterruptAndResumes(t *testing.T) {
 		require.Zero(t, info.Mode().Perm()&0o077, "permissions of %s", path)
 		return nil
 	}))
+}
+
+func TestRunDrainsWhenEachOfItsProcessesGetsSIGTERM(t *testing.T) {
+	local := startLocalRun(t)
+	children := local.listChildren()
+	for _, processID := range children["worker"] {
+		require.NoError(t, syscall.Kill(processID, syscall.SIGTERM))
+	}
+	local.waitUntilDraining()
+	for _, processID := range append(children["server"], local.command.Process.Pid) {
+		require.NoError(t, syscall.Kill(processID, syscall.SIGTERM))
+	}
+	local.waitForOutput("Ctrl-C again")
+	time.Sleep(500 * time.Millisecond) // The workers get their parent's SIGTERM meanwhile.
+	close(local.release)
+	local.requireExit(1, "interrupted")
+	local.repeatCommand().requireExit(0, "resuming")
+	require.Len(t, local.model.getCalls(), 12, "no call is repeated")
 }
 
 func TestRunStopsAtOnceOnASecondInterrupt(t *testing.T) {

@@ -62,18 +62,14 @@ type instance struct {
 	exited  chan struct{}
 
 	// Process.mutex guards these fields. stopRequested suppresses the restart.
-	stopRequested, isTerminating bool
+	stopRequested bool
 	// resumed, unless nil, marks the exit as expected, and delays the restart until it is closed.
 	resumed <-chan struct{}
 }
 
-// terminate sends SIGTERM only once, since a second would make a worker abandon its calls.
 func (instance *instance) terminate() {
 	// Signal fails only if the process has already exited.
-	if !instance.isTerminating {
-		instance.isTerminating = true
-		_ = instance.process.Signal(syscall.SIGTERM)
-	}
+	_ = instance.process.Signal(syscall.SIGTERM)
 	_ = instance.process.Signal(syscall.SIGCONT)
 }
 
