@@ -2,6 +2,8 @@ package submission
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -11,6 +13,8 @@ const (
 	MaxSmallRequestCount = 4
 	// maxLargeUploadCount saturates the shards, even if one client is on a slow link.
 	maxLargeUploadCount = 3
+	// receiveTimeout bounds the time for which the stream of a frozen or unreachable server blocks other uploads.
+	receiveTimeout = 3 * time.Second
 )
 
 // Admission queues large submissions and restores in arrival order. Were they all staged at once, their buffers
@@ -20,19 +24,29 @@ type Admission struct{ permits *semaphore.Weighted }
 // NewAdmission returns the queue of one coordinator.
 func NewAdmission() Admission { return Admission{semaphore.NewWeighted(maxLargeUploadCount)} }
 
-// LimitUpload returns a receive function that waits for a permit once the upload is large. ctx's end releases it.
+// LimitUpload returns a receive function that waits for a permit once the upload is large. ctx's end releases it. So
+// does a request that takes receiveTimeout to arrive, after which the upload queues again.
 func LimitUpload[Request any](
 	ctx context.Context, admission Admission, receive func() (*Request, error),
 ) func() (*Request, error) {
 	requestCount := 0
+	var hasPermit atomic.Bool
+	releasePermit := func() {
+		if hasPermit.Swap(false) {
+			admission.permits.Release(1)
+		}
+	}
 	return func() (*Request, error) {
+		timer := time.AfterFunc(receiveTimeout, releasePermit)
 		request, err := receive()
+		timer.Stop()
 		requestCount++
-		if err == nil && requestCount == MaxSmallRequestCount+1 {
+		if err == nil && requestCount > MaxSmallRequestCount && !hasPermit.Load() {
 			if admission.permits.Acquire(ctx, 1) != nil {
 				return nil, errInterrupted
 			}
-			context.AfterFunc(ctx, func() { admission.permits.Release(1) })
+			hasPermit.Store(true)
+			context.AfterFunc(ctx, releasePermit)
 		}
 		return request, err
 	}
