@@ -15,6 +15,13 @@ import (
 // in flight. A small disk reserves a quarter of its size.
 const maxDiskReserve = 1 << 30
 
+// maxSmallStagingBytes may be staged while a minority of a shard's disks is nearly full.
+const maxSmallStagingBytes = 4 << 20
+
+func getDiskReserve(status *pb.NodeStatus) uint64 {
+	return min(maxDiskReserve, status.GetTotalDiskBytes()/4)
+}
+
 func (event DisksMeasured) applyTo(core *Core) {
 	core.regionNodes = listRegionNodes(event)
 	readDelay := computeReadDelay(event.Routing.GetNodeId(), event.Statuses)
@@ -54,6 +61,33 @@ func findDiskShortage(routing *pb.Routing, statuses map[uint64]*pb.NodeStatus) s
 	return ""
 }
 
+// FindStagingShortage returns the reason for refusing to stage more on shard, or "". getStagedBytes returns the total
+// of a shard's unfinished uploads.
+//
+// An upload can fill a disk's reserve between two measurements, and its removal must first flush it. So a disk
+// also needs room for the staged bytes in its log and in its store, up to another maxDiskReserve.
+func (event DisksMeasured) FindStagingShortage(shard int, getStagedBytes func(shard int) uint64) string {
+	routes := event.Routing.GetShards()
+	isCritical := len(listCriticalShortages(routes[shard].GetReplicas(), event.Statuses)) > 0
+	for _, node := range routes[shard].GetReplicas() {
+		var stagedBytes uint64
+		for other, route := range routes {
+			if slices.Contains(route.GetReplicas(), node) {
+				stagedBytes += getStagedBytes(other)
+			}
+		}
+		status := event.Statuses[node]
+		freeBytes, neededBytes := status.GetFreeDiskBytes(), getDiskReserve(status)+min(maxDiskReserve, 2*stagedBytes)
+		isMeasured := status.GetTotalDiskBytes() > 0
+		if isMeasured && freeBytes < neededBytes && (isCritical || stagedBytes > maxSmallStagingBytes) {
+			return fmt.Sprintf("the run does not fit on the disks: after receiving %s, node %d has %s free "+
+				"but needs %s; delete runs or enlarge the disks",
+				humanize.IBytes(stagedBytes), node, humanize.IBytes(freeBytes), humanize.IBytes(neededBytes))
+		}
+	}
+	return ""
+}
+
 // listCriticalShortages describes the nearly full disks, unless the other nodes are a majority.
 // A node that does not answer counts as lost, since a full disk stops its server.
 func listCriticalShortages(nodes []uint64, statuses map[uint64]*pb.NodeStatus) (shortages []string) {
@@ -61,7 +95,7 @@ func listCriticalShortages(nodes []uint64, statuses map[uint64]*pb.NodeStatus) (
 	for _, node := range nodes {
 		switch status := statuses[node]; {
 		case status == nil:
-		case status.GetFreeDiskBytes() < min(maxDiskReserve, status.GetTotalDiskBytes()/4):
+		case status.GetFreeDiskBytes() < getDiskReserve(status):
 			free := humanize.IBytes(status.GetFreeDiskBytes())
 			shortages = append(shortages, fmt.Sprintf("node %d has %s free", node, free))
 		default:

@@ -27,6 +27,28 @@ func TestFindDiskShortage(t *testing.T) {
 	require.Contains(t, findDiskShortage(routing, twoFull), "shard 0")
 }
 
+func TestStagingStopsWhileEveryDiskCanStillFlushIt(t *testing.T) {
+	const diskBytes, batchBytes = 400 << 20, 1 << 20
+	large := &pb.NodeStatus{FreeDiskBytes: 2 << 30, TotalDiskBytes: 100 << 30}
+	small := &pb.NodeStatus{FreeDiskBytes: diskBytes, TotalDiskBytes: diskBytes}
+	route := &pb.ShardRoute{Replicas: []uint64{1, 2, 3}}
+	event := DisksMeasured{
+		Routing:  &pb.Routing{Shards: []*pb.ShardRoute{route, route}},
+		Statuses: map[uint64]*pb.NodeStatus{1: large, 2: large},
+	}
+	findShortage := func(bytesPerShard uint64) string {
+		return event.FindStagingShortage(1, func(int) uint64 { return bytesPerShard })
+	}
+	require.Empty(t, findShortage(50<<30))
+	event.Statuses[3] = small
+	require.Empty(t, findShortage(diskBytes/8))
+	require.Contains(t, findShortage(diskBytes/5), "after receiving 160 MiB, node 3 has 400 MiB free but needs 420 MiB")
+	small.FreeDiskBytes = diskBytes / 5
+	require.Empty(t, findShortage(batchBytes), "a minority does not block a small submission")
+	event.Statuses[2] = small
+	require.Contains(t, findShortage(batchBytes), "does not fit")
+}
+
 func TestComputeReadDelay_IgnoresASlowMinority(t *testing.T) {
 	// The first server coordinates.
 	computeDelay := func(delays ...int64) int64 {

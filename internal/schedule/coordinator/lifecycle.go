@@ -197,10 +197,12 @@ func (core *Core) stopRun(request *controlRequest, state pb.RunState, onDone fun
 func (core *Core) dropRun(uid world.RunUID, onDropped func()) {
 	command := &pb.Command{Kind: &pb.Command_DropRun{DropRun: uint64(uid)}}
 	core.afterCommands(func() {
-		core.proposeToOtherShards(nil, func(int) *pb.Command { return command }, func() {
-			core.catalog.Remove(uid)
-			core.proposeCommand(command)
-			onDropped()
+		core.afterStagingCheck(uid, func() {
+			core.proposeToOtherShards(nil, func(int) *pb.Command { return command }, func() {
+				core.catalog.Remove(uid)
+				core.proposeCommand(command)
+				onDropped()
+			})
 		})
 	})
 }

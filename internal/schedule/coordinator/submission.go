@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,6 +39,25 @@ func (event SubmissionEnded) applyTo(core *Core) {
 	}
 }
 
+// afterStagingCheck calls onUncommitted unless a shard has a generation of a run that the catalog lists as staging.
+// Only a visible run gets one, so the catalog was then rolled back, and that shard's records may be the only copy.
+func (core *Core) afterStagingCheck(uid world.RunUID, onUncommitted func()) {
+	entry := core.catalog.Get(uid)
+	if entry.GetState() != pb.RunState_RUN_STATE_STAGING {
+		onUncommitted()
+		return
+	}
+	core.readLineages(nil, uid, func(shards []*pb.Progress) {
+		shard := slices.IndexFunc(shards, func(progress *pb.Progress) bool { return progress.GetGeneration() != 0 })
+		if shard < 0 {
+			onUncommitted()
+			return
+		}
+		core.logger.Error("shard 0 was rolled back to before the creation of a run, whose other shards are kept; "+
+			"put back its newer data directories", "run", entry.GetName(), "intact_shard", shard)
+	})
+}
+
 // The catalog entry commits an extension. Every load opens the shards with the entry's last step, so the next one
 // finishes an extension that a crash has interrupted, and a generation has one last step on all shards.
 //
@@ -62,8 +82,9 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 	}
 	previous, run := core.catalog.Get(event.Run), core.runs[event.Run]
 	changedStep := findFirstChangedStep(previous.GetSpec().GetParamChanges(), entry.GetSpec().GetParamChanges())
-	needsClosedStep := err == nil && (changedStep > 0 || stopsPrediction(previous, entry))
-	if needsClosedStep && run != nil && run.load.phase < phaseLoaded {
+	changesModel := len(entry.GetModelChanges()) != len(previous.GetModelChanges())
+	needsLoad := err == nil && (changedStep > 0 || changesModel || stopsPrediction(previous, entry))
+	if needsLoad && run != nil && run.load.phase < phaseLoaded {
 		core.afterLoad(event.Run, func() {
 			if mayContinue() {
 				core.updateRun(event, mayContinue, sendReply)
@@ -102,12 +123,22 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 			run.schedule.SetModel(entry.GetSpec().GetModel())
 			run.schedule.SetReruns(entry.GetReruns())
 			if isHeld {
-				core.addHold(run, -1)
+				core.endModelChange(run)
 			}
 			onDescribed()
 		}
 	})
 	sendReply(Reply{Request: event.Request, Run: entry})
+}
+
+// endModelChange removes the hold of holdForModelChange once every shard would reveal a rollback of shard 0 that loses
+// the change, as keepStepOpen explains. For an inconsistent run, the generation of its next load does that.
+func (core *Core) endModelChange(run *activeRun) {
+	if run.load.phase == phaseLoaded {
+		core.afterReopening(run, 0, func() { core.addHold(run, -1) })
+	} else {
+		core.addHold(run, -1)
+	}
 }
 
 // holdForModelChange reports whether entry adds a ModelChange to an active run, and if so adds a hold.

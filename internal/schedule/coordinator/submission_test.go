@@ -26,6 +26,16 @@ func TestALoadedRunLeavesItsBudgetToALaterRerun(t *testing.T) {
 	require.Len(t, f.listCalledSteps(), 1, "two steps are ready, and one call is left")
 }
 
+func TestAStagingRunIsDroppedOnlyIfNoShardHasOpenedIt(t *testing.T) {
+	for generation, isKept := range []bool{false, true} {
+		f := newFixture(t)
+		f.entry.State, f.shards[1].generation, f.shards[1].clock = pb.RunState_RUN_STATE_STAGING, uint64(generation), 5
+		f.startCore()
+		require.Equal(t, isKept, f.shards[1].clock == 5)
+		require.Equal(t, isKept, f.core.catalog.Get(runUID) != nil)
+	}
+}
+
 func TestModelChangeCoversEveryCallOfThePreviousModel(t *testing.T) {
 	f := newFixture(t)
 	f.startCore()
@@ -43,6 +53,9 @@ func TestModelChangeCoversEveryCallOfThePreviousModel(t *testing.T) {
 
 	f.holdsCommands = false
 	f.handleEvents()
+	assert.Empty(t, f.listCalledSteps(), "no shard would reveal the loss of the change")
+	f.handleEvents(f.readFeed(0))
+	require.NotEmpty(t, f.shards[1].reopenings)
 	require.EqualValues(t, 2, f.entry.GetModelChanges()[0].GetMaxStep())
 	require.Equal(t, listBothSteps(4), f.listCalledSteps())
 }

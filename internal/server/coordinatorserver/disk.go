@@ -16,9 +16,13 @@ const (
 )
 
 func (driver *driver) monitorServers() {
-	for contexts.Sleep(driver.ctx, statusPollInterval) {
+	for isFirst := true; isFirst || contexts.Sleep(driver.ctx, statusPollInterval); isFirst = false {
 		statuses := queryAllNodes(driver, statusTimeout, driver.cluster.GetNodeStatus)
 		event := coordinator.DisksMeasured{Routing: driver.cluster.GetRouting(), Statuses: statuses}
+		driver.staging.measurement.Store(&event)
+		if isFirst { // Its read delays are those of the election, and do not indicate an overload.
+			continue
+		}
 		postTime := time.Now()
 		driver.postAction(func() {
 			event.QueueDelay = time.Since(postTime)

@@ -38,6 +38,7 @@ type driver struct {
 	term       uint64
 	shardCount int
 	lastID     atomic.Uint64
+	staging    stagingSpace
 
 	maxDirectSessionCount int
 	// workerCount is the size of the roster, so it is right from the first session after a failover.
@@ -75,6 +76,7 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 		operations:   map[coordinator.OperationID]context.CancelFunc{},
 		replies:      map[coordinator.RequestID]chan<- coordinator.Reply{},
 	}
+	driver.staging.stagedBytes = make([]atomic.Int64, driver.shardCount)
 	// An earlier driver of the same term may have left unapplied commands, which precede this empty one.
 	if err := driver.applyCommand(ctx, nil); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -45,11 +46,16 @@ func (service *Service) useCatalog(ctx context.Context, use func(context.Context
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(driver.ctx, cancel)()
-	return use(ctx, submissionCatalog{driver})
+	reservation := driver.staging.newReservation()
+	defer reservation.releaseBytes()
+	return use(ctx, submissionCatalog{driver, reservation})
 }
 
 // submissionCatalog implements submission.Catalog.
-type submissionCatalog struct{ *driver }
+type submissionCatalog struct {
+	*driver
+	reservation stagingReservation
+}
 
 func (catalog submissionCatalog) PutRun(
 	ctx context.Context, entry *pb.Run, condition *pb.ControlCondition,
@@ -74,6 +80,11 @@ func (catalog submissionCatalog) AbandonRun(uid world.RunUID) {
 }
 
 func (catalog submissionCatalog) Propose(ctx context.Context, shard int, command *pb.Command) error {
+	if stage := command.GetStageAgents(); stage != nil {
+		if err := catalog.reservation.reserveBytes(ctx, shard, int64(proto.Size(stage))); err != nil {
+			return err
+		}
+	}
 	if shard == 0 {
 		return catalog.applyCommand(ctx, command)
 	}
@@ -85,6 +96,12 @@ func (catalog submissionCatalog) Propose(ctx context.Context, shard int, command
 
 func (catalog submissionCatalog) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progress, error) {
 	return catalog.cluster.GetProgress(ctx, run)
+}
+
+func (catalog submissionCatalog) GetShardLineage(
+	ctx context.Context, shard int, uid world.RunUID,
+) (*pb.Progress, error) {
+	return catalog.cluster.GetShardLineage(ctx, shard, uid)
 }
 
 func (catalog submissionCatalog) GetShardCount() int { return catalog.shardCount }

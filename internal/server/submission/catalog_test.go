@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math/rand/v2"
@@ -29,6 +30,7 @@ type memoryCatalog struct {
 	clocks        []int32
 	progress      *pb.Progress
 	proposalCount int
+	generations   [testShardCount]uint64
 }
 
 func (catalog *memoryCatalog) PutRun(_ context.Context, entry *pb.Run, _ *pb.ControlCondition) (*pb.Run, error) {
@@ -72,6 +74,7 @@ func (catalog *memoryCatalog) Propose(ctx context.Context, shard int, command *p
 	}
 	catalog.mutex.Lock()
 	defer catalog.mutex.Unlock()
+	catalog.generations[shard] = cmp.Or(catalog.generations[shard], command.GetOpenRun().GetGeneration().GetId())
 	var record world.Record
 	for batch := command.GetStageAgents().GetBatch().GetRecords(); len(batch) > 0; {
 		batch, err = world.DecodeRecord(batch, &record)
@@ -93,6 +96,10 @@ func (catalog *memoryCatalog) Propose(ctx context.Context, shard int, command *p
 func (catalog *memoryCatalog) GetProgress(context.Context, *pb.Run) (*pb.Progress, error) {
 	catalog.progress.MinStep, catalog.progress.MaxStep = slices.Min(catalog.clocks), slices.Max(catalog.clocks)
 	return catalog.progress, nil
+}
+
+func (catalog *memoryCatalog) GetShardLineage(_ context.Context, shard int, _ world.RunUID) (*pb.Progress, error) {
+	return &pb.Progress{Generation: catalog.generations[shard]}, nil
 }
 
 func (catalog *memoryCatalog) GetShardCount() int { return testShardCount }

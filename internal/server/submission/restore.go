@@ -43,7 +43,7 @@ func Restore(
 		return nil, status.Errorf(codes.FailedPrecondition,
 			"run %q already exists; restore the backup into another cluster or data directory", visible.GetName())
 	}
-	return &pb.SubmitResponse{Run: visible, Created: true}, nil
+	return &pb.SubmitResponse{Run: visible, Created: true}, openRestoredRun(ctx, catalog, visible)
 }
 
 // restoreRun returns the visible run with the backup's name, which has another UID if it existed before.

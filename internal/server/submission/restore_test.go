@@ -95,6 +95,16 @@ func TestRestoreStagesEveryStepAndKeepsTheSpending(t *testing.T) {
 	})
 }
 
+func TestEveryShardHasAGenerationOfARestoredRunThatHasEnded(t *testing.T) {
+	requests, _ := buildRestoreRequests(t, newOriginalRun(completed, backupStepCount))
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{}
+		_, err := Restore(t.Context(), catalog, streamRequests(requests...))
+		require.NoError(t, err)
+		require.NotContains(t, catalog.generations, uint64(0))
+	})
+}
+
 func TestARestoredRunIsNeverRunning(t *testing.T) {
 	for state, expectedByMinStep := range map[pb.RunState][2]pb.RunState{
 		pb.RunState_RUN_STATE_RUNNING: {paused, completed}, paused: {paused, completed}, completed: {paused, completed},

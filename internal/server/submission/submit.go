@@ -36,6 +36,7 @@ type Catalog interface {
 	// Propose repeats an idempotent command until the shard has applied it.
 	Propose(ctx context.Context, shard int, command *pb.Command) error
 	GetProgress(ctx context.Context, run *pb.Run) (*pb.Progress, error)
+	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
 	GetShardCount() int
 }
 
