@@ -10,4 +10,7 @@ the read then records its error.
 file only if the file fails verification again. During an excise every error is still recorded, because even a transient one can drop
 keys. Asking Pebble whether the file is live was rejected: its callbacks can hold its own mutex.
 
+**A second cause.** With that alone, one of about 70 repair tests under load still failed: a read after the repair joined an earlier
+attempt of Pebble's file cache to open the table. `Repair` now reads a restored table once, which waits for that attempt.
+
 **Test.** `TestRepair_IgnoresTheErrorOfAnEarlierReadButNotNewDamage`. `requireRepair` again requires a single repair to suffice.

@@ -61,6 +61,7 @@ func (s *salvager) repairFiles(paths []string) error {
 			return err
 		case isRepaired:
 			s.store.damage.removePath(path, fileRepair{})
+			s.awaitEarlierOpen(path)
 		case isDataFile(path):
 			pending = append(pending, path)
 		}
@@ -77,6 +78,18 @@ func (s *salvager) repairFiles(paths []string) error {
 		}
 	}
 	return cmp.Or(err, replaceErr)
+}
+
+// awaitEarlierOpen reads a restored table once. Pebble shares one attempt to open a table among all concurrent reads,
+// so one that has seen the damaged content would otherwise fail a read that begins after Repair.
+func (s *salvager) awaitEarlierOpen(path string) {
+	files, _ := s.store.findLiveFiles(path) // The caller lists the files again.
+	for _, file := range files {
+		_ = useIterator(s.database, file.ranges[0], func(iterator *pebble.Iterator) error {
+			iterator.First() // It records any other damage.
+			return nil
+		})
+	}
 }
 
 // repairLocally handles the damage that needs no peer.
