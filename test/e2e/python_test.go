@@ -17,7 +17,8 @@ import (
 // directory and a --set value for the URL.
 func startPythonService(t *testing.T, arguments ...string) (directory, urlSetting string) {
 	t.Parallel()
-	const requirements = "import httptools, msgspec, sys, uvicorn, uvloop; assert sys.version_info >= (3, 10)"
+	const requirements = "import httptools, msgspec, sys, time_machine, uvicorn, uvloop; " +
+		"assert sys.version_info >= (3, 10)"
 	if err := exec.Command("python3", "-c", requirements).Run(); err != nil {
 		t.Skipf("Python 3.10 or later with the package's dependencies is not installed: %v", err)
 	}

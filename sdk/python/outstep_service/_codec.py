@@ -7,9 +7,19 @@ import msgspec
 
 _decoder = msgspec.json.Decoder()
 
+
+def _convert_array(value: Any) -> Any:
+    """Return the Python value of a NumPy scalar or array."""
+    if not hasattr(value, "__array__") or not hasattr(value, "tolist"):
+        raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
+    return value.tolist()
+
+
 # msgspec and orjson encode faster, but they silently save NaN as null and ignore the order of an
 # OrderedDict, and msgspec writes a set in hash order. See journal/python-service.md.
-_encoder = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+_encoder = json.JSONEncoder(
+    ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_array
+)
 
 
 def decode_json(data: bytes) -> Any:

@@ -15,7 +15,7 @@ from ._listeners import open_listeners
 from ._protocol import StepFunction
 from ._server import StepServer
 from ._settings import Settings, parse_settings
-from ._signals import ShutdownSignals
+from ._signals import ShutdownSignals, detach_forks_from_signals
 from ._supervisor import CHILD_VARIABLE, serve_as_child, supervise_children
 
 _GC_THRESHOLDS = (100_000, 1, 1)
@@ -35,6 +35,7 @@ def serve_steps(step: StepFunction, *, process_count: int = 1) -> None:
     # took 15% of the time of an empty step.
     if 0 < gc.get_threshold()[0] < _GC_THRESHOLDS[0]:
         gc.set_threshold(*_GC_THRESHOLDS)
+    detach_forks_from_signals()
     if (assignment := os.environ.pop(CHILD_VARIABLE, None)) is not None:
         uvloop.run(serve_as_child(step, settings, assignment))
         sys.exit()  # the code after serve_steps runs once, in the supervisor
@@ -48,7 +49,7 @@ def serve_steps(step: StepFunction, *, process_count: int = 1) -> None:
     print_url = functools.partial(print, f"Serving on {url}", flush=True)
     if settings.process_count == 1:
         uvloop.run(_serve_alone(step, settings, listeners, print_url))
-    elif not asyncio.run(supervise_children(listeners, settings.process_count, print_url)):
+    elif not asyncio.run(supervise_children(listeners, settings, print_url)):
         sys.exit("The service has stopped because its processes failed.")
 
 

@@ -82,6 +82,8 @@ class HttpServer:
         else:
             body = b"".join(chunks)
             chunks.clear()
+            # uvicorn stops reading after a large chunk, and would then not notice a disconnect.
+            connection.flow.resume_reading()
             try:
                 status, body = await self._handler(
                     connection, scope["method"], dict(scope["headers"]), body

@@ -1,7 +1,6 @@
 """The HTTP service of one process."""
 
 import asyncio
-import functools
 import socket
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -45,6 +44,7 @@ class StepServer:
         )
         max_call_count = settings.max_call_count or default_call_count
         self._membership = membership
+        self._peer_count = 0
         self._claims, vacancy = None, None
         if membership is not None:
             self._claims = Claims(membership.directory, membership.process_index)
@@ -60,7 +60,7 @@ class StepServer:
     async def listen_for_peers(self) -> asyncio.Server:
         assert self._membership is not None
         return await asyncio.start_unix_server(
-            functools.partial(serve_peer, self._calls),
+            self._serve_peer,
             get_socket_path(self._membership.directory, self._membership.process_index),
             backlog=socket.SOMAXCONN,
         )
@@ -69,13 +69,20 @@ class StepServer:
         """Refuse new calls, and return once every waiting attempt has its reply, or on `abort`."""
         self._capacity.is_draining = True
         self._acceptor.close_listeners()
-        while self._acceptor.connection_count > 0:
+        while self._acceptor.connection_count + self._peer_count > 0:
             if abort.is_set():
                 self._http.abort_connections()
             else:
                 self._http.close_connections()
             await asyncio.sleep(_POLL_SECONDS)
         self._calls.cancel_calls()
+
+    async def _serve_peer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._peer_count += 1
+        try:
+            await serve_peer(self._calls, reader, writer)
+        finally:
+            self._peer_count -= 1
 
     async def _handle_request(
         self, connection: Connection, method: str, headers: dict[bytes, bytes], body: bytes

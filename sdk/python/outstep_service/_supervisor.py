@@ -24,17 +24,20 @@ from ._signals import ShutdownSignals
 
 CHILD_VARIABLE = "OUTSTEP_SERVICE_CHILD"
 
+_HEARTBEAT_SECONDS = 1
+_MIN_SILENCE_SECONDS = 10
+
 # The command line may have relative paths, and the program may change directory after its imports.
 _INITIAL_DIRECTORY = os.getcwd()
 
 
 async def supervise_children(
-    listeners: list[socket.socket], process_count: int, on_ready: Callable[[], None]
+    listeners: list[socket.socket], settings: Settings, on_ready: Callable[[], None]
 ) -> bool:
     """Return True after a requested shutdown, and False if the children have failed."""
     signals = ShutdownSignals()
     with tempfile.TemporaryDirectory(prefix="outstep-") as directory:
-        supervisor = _Supervisor(listeners, directory, process_count, on_ready)
+        supervisor = _Supervisor(listeners, directory, settings, on_ready)
 
         async def forward_signals() -> None:
             await signals.drain.wait()
@@ -43,7 +46,7 @@ async def supervise_children(
             supervisor.stop_children(signal.SIGKILL)
 
         forwarder = asyncio.create_task(forward_signals())
-        await asyncio.gather(*map(supervisor.maintain_child, range(process_count)))
+        await asyncio.gather(*map(supervisor.maintain_child, range(settings.process_count)))
         forwarder.cancel()
     return signals.drain.is_set()
 
@@ -53,13 +56,14 @@ class _Supervisor:
         self,
         listeners: list[socket.socket],
         directory: str,
-        process_count: int,
+        settings: Settings,
         on_ready: Callable[[], None],
     ) -> None:
         self._listeners = listeners
         self._directory = directory
         self._on_ready = on_ready
-        self._unready_indexes = set(range(process_count))  # children that have never served
+        self._unready_indexes = set(range(settings.process_count))  # these have never served
+        self._max_silence_seconds = max(settings.max_join_age_seconds, _MIN_SILENCE_SECONDS)
         self._children: set[asyncio.subprocess.Process] = set()
         self._stop_signal: signal.Signals | None = None
         self._source_times = {path: _get_modification_time(path) for path in _list_source_paths()}
@@ -105,9 +109,30 @@ class _Supervisor:
                 self._unready_indexes.remove(index)
                 if not self._unready_indexes:
                     self._on_ready()
+            watchdog = asyncio.create_task(self._kill_if_frozen(index, child, control))
             status = await child.wait()
+            watchdog.cancel()
+            await asyncio.wait([watchdog])
         self._children.remove(child)
         return has_served, status
+
+    async def _kill_if_frozen(
+        self, index: int, child: asyncio.subprocess.Process, control: socket.socket
+    ) -> None:
+        """A frozen child keeps its claims, so no other could replace its calls."""
+        # Counting intervals excludes the time for which the whole service was suspended.
+        silent_seconds = 0
+        while silent_seconds < self._max_silence_seconds:
+            await asyncio.sleep(_HEARTBEAT_SECONDS)
+            try:
+                if not control.recv(4096):
+                    return
+                silent_seconds = 0
+            except BlockingIOError:
+                silent_seconds += _HEARTBEAT_SECONDS
+        logger.error("Process %d has not responded for %d s; killing it.", index, silent_seconds)
+        with contextlib.suppress(ProcessLookupError):
+            child.kill()
 
     async def _start_child(self, index: int, control: socket.socket) -> asyncio.subprocess.Process:
         descriptors = [item.fileno() for item in (control, *self._listeners)]
@@ -159,8 +184,17 @@ async def serve_as_child(step: StepFunction, settings: Settings, assignment: str
     server = StepServer(step, settings, listeners, Membership(Path(directory), index))
     peer_listener = await server.listen_for_peers()
     control.send(b"\0")
+    heartbeats = asyncio.create_task(_send_heartbeats(control))
     await drain.wait()
     await server.drain_calls(abort=asyncio.Event())  # the supervisor aborts with SIGKILL
     peer_listener.close()
+    heartbeats.cancel()
     loop.remove_reader(control.fileno())
     control.close()
+
+
+async def _send_heartbeats(control: socket.socket) -> None:
+    while True:
+        with contextlib.suppress(OSError):  # the supervisor may be suspended or dead
+            control.send(b"\0", socket.MSG_DONTWAIT)
+        await asyncio.sleep(_HEARTBEAT_SECONDS)

@@ -11,6 +11,8 @@ from multiprocessing.connection import Connection
 from typing import Any
 from unittest import mock
 
+import time_machine
+
 from ._codec import decode_json, encode_json
 from ._execution import Cancellation, StepExecutor
 from ._protocol import Neighbor, ReceivedMessage, Request, StepFunction
@@ -162,11 +164,8 @@ def _report_trial(
 
 
 def _shift_clock() -> None:
-    get_time_ns = time.time_ns
-    mock.patch("time.time_ns", lambda: get_time_ns() + _CLOCK_OFFSET_SECONDS * 10**9).start()
-    mock.patch("time.time", lambda: time.time_ns() / 10**9).start()
-    # datetime.now reads the clock in C, but follows the time zone. No real zone has this offset.
-    os.environ["TZ"] = "TEST+11:23"
+    time_machine.travel(time.time() + _CLOCK_OFFSET_SECONDS).start()
+    os.environ["TZ"] = "TEST+11:23"  # no real zone has this offset
     time.tzset()
 
 

@@ -4,6 +4,7 @@ import enum
 import json
 import math
 
+import numpy
 import pytest
 from outstep_service._codec import decode_json, encode_json
 
@@ -57,3 +58,10 @@ def test_text_stays_readable_beside_a_lone_surrogate() -> None:
 def test_value_without_a_json_form_is_refused(value: object) -> None:
     with pytest.raises((TypeError, ValueError)):
         encode_json({"private": [value]})
+
+
+def test_numpy_values_are_encoded_as_python_values() -> None:
+    values = [numpy.int64(3), numpy.bool_(True), numpy.float32(0.5), numpy.arange(2)]
+    assert encode_json(values) == b"[3,true,0.5,[0,1]]"
+    with pytest.raises(ValueError, match="Out of range"):
+        encode_json(numpy.float32("nan"))

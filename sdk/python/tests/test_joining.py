@@ -148,3 +148,40 @@ def test_response_to_a_joined_attempt_is_kept_for_one_retry(start_service: Start
     for expected_call_count in (1, 2):
         assert service.call_step(key="key")[0] == 200
         assert len(service.list_event_pids("start")) == expected_call_count
+
+
+def test_disconnect_after_a_large_request_cancels_the_call(start_service: StartService) -> None:
+    service = start_service(BLOCKED_STEPS["async"])
+    for index, byte_count in enumerate(range(70_000, 400_000, 30_000)):
+        connection = service.send_request({"private": "x" * byte_count})
+        service.wait_for_events("start", index + 1)
+        connection.close()
+        service.wait_for_events("cancel", index + 1)
+
+
+def test_frozen_owner_is_killed_so_that_a_retry_runs_the_call(start_service: StartService) -> None:
+    service = start_service(BLOCKED_STEPS["async"], "--processes=2", "--max-join-age=1")
+    first = service.send_request(key="key")
+    os.kill(service.wait_for_events("start")[0], signal.SIGSTOP)
+    first.close()
+    retry = service.send_request(key="key")
+    service.wait_for_events("start", 2)
+    service.release_steps()
+    assert read_reply(retry)[0] == 200
+
+
+def test_draining_owner_finishes_a_call_joined_through_a_peer(start_service: StartService) -> None:
+    service = start_service(BLOCKED_STEPS["async"], "--processes=2", "--cancel-delay=60")
+    first = service.send_request(key="key")
+    [owner_pid] = service.wait_for_events("start")
+    os.kill(owner_pid, signal.SIGSTOP)
+    first.close()
+    retry = service.send_request(key="key")
+    time.sleep(3 * SETTLE_SECONDS)
+    os.kill(owner_pid, signal.SIGCONT)
+    time.sleep(3 * SETTLE_SECONDS)
+    service.process.terminate()
+    time.sleep(SETTLE_SECONDS)
+    service.release_steps()
+    assert read_reply(retry) == (200, b'{"output":%d}' % owner_pid)
+    assert service.wait_for_exit() == 0

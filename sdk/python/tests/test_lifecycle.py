@@ -106,3 +106,24 @@ def test_invalid_flag_is_named(start_service: StartService, flag: str) -> None:
     service = start_service(EMPTY_STEP, flag)
     assert service.wait_for_exit() == 2
     assert f"{flag.partition('=')[0]} must be from" in service.read_log()
+
+
+@for_each_process_count
+def test_terminating_a_fork_ends_only_that_fork(
+    start_service: StartService, process_count: int
+) -> None:
+    source = """
+        import multiprocessing
+
+        def step(request):
+            child = multiprocessing.get_context("fork").Process(target=time.sleep, args=(5,))
+            child.start()
+            time.sleep(request["delay"])
+            child.terminate()
+            child.join()
+            return {"output": child.exitcode}
+        """
+    service = start_service(source, f"--processes={process_count}")
+    for delay in (0, 0.2, 0):
+        assert service.call_step({"delay": delay}) == (200, b'{"output":-15}')
+    assert service.read_log() == ""

@@ -4,6 +4,7 @@ import os
 import random
 import time
 from pathlib import Path
+from time import gmtime
 
 import city
 import daily
@@ -47,6 +48,10 @@ IMPURE_STEPS: dict[str, StepFunction] = {
     "date": lambda request: {"output": str(datetime.date.today())},
     "hour": lambda request: {"output": datetime.datetime.now().hour},
     "day number": lambda request: {"output": time.time() // 86_400},
+    "UTC hour": lambda request: {"output": datetime.datetime.now(datetime.timezone.utc).hour},
+    "year": lambda request: {"output": datetime.datetime.now().year},
+    "month name": lambda request: {"output": time.strftime("%B")},
+    "imported function": lambda request: {"output": gmtime().tm_hour},
     "process id": lambda request: {"output": os.getpid()},
 }
 
