@@ -10,6 +10,7 @@ import (
 	"outstep/internal/filelimit"
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
+	"outstep/internal/server/httpapi"
 )
 
 const (
@@ -60,9 +61,16 @@ func isShortLivedRequest(request *http.Request) bool {
 
 // limitConnections refuses the HTTP connections for which the budget has no socket. It exempts the health
 // probes, which return at once, so that a supervisor does not restart a server for being busy.
-func limitConnections(next http.Handler) http.Handler {
+//
+// A request without the token takes nothing from the budget: its socket may be evicted like one without a request.
+func limitConnections(security transport.Security, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		keepAlive, err := transport.AdmitHTTPRequest(request.Context(), isShortLivedRequest(request))
+		httpapi.SetBodyDeadline(writer, request)
+		var keepAlive bool
+		var err error
+		if security.IsAuthorized(request.Header.Get("Authorization")) {
+			keepAlive, err = transport.AdmitHTTPRequest(request.Context(), isShortLivedRequest(request))
+		}
 		if !keepAlive {
 			writer.Header().Set("Connection", "close")
 		}

@@ -140,7 +140,7 @@ func runNode(ctx context.Context, config Config) error {
 	go func() { stopNode(grpcServer.Serve(listener.GRPC)) }()
 
 	httpServer := &http.Server{
-		Handler: limitConnections(httpapi.NewHandler(httpapi.Config{
+		Handler: limitConnections(config.Security, httpapi.NewHandler(httpapi.Config{
 			Cluster: cluster, Security: config.Security, IsReady: host.IsReady, Dashboard: dashboard.NewHandler(),
 			GetIdentity: host.GetIdentity, Scrubber: scrubber,
 		})),

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -82,17 +81,4 @@ func forwardBackup(
 		return nil, errClientDisconnected
 	}
 	return stream.CloseAndRecv()
-}
-
-// deadlineReader fails when the client stops sending a request body.
-type deadlineReader struct {
-	body       io.Reader
-	controller *http.ResponseController
-}
-
-func (reader deadlineReader) Read(buffer []byte) (int, error) {
-	// The read reports a closed connection.
-	_ = reader.controller.SetReadDeadline(time.Now().Add(stallTimeout))
-	defer func() { _ = reader.controller.SetReadDeadline(time.Time{}) }()
-	return reader.body.Read(buffer)
 }
