@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"outstep/internal/analysis/planner"
 	"outstep/internal/analysis/workload"
+	"outstep/internal/cli/fork"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
@@ -76,6 +78,9 @@ func generateTrace(command *cobra.Command, loaded *scenario.Scenario) (*workload
 	return workload.GenerateTrace(spec, loaded.Agents)
 }
 
+// minSampleStepCount is the number of steps from which the usage of a fork beyond its pilot is extrapolated.
+const minSampleStepCount = 100
+
 // readTrace returns as many of the pilot's complete steps as the scenario needs and a plan
 // can hold, under the scenario's rules. It sets options.Usage.
 func readTrace(
@@ -97,30 +102,83 @@ func readTrace(
 	if err := planner.CheckPilotSpec(spec, planned); err != nil {
 		return nil, newMismatchError(err)
 	}
-	firstStep, initialAgents := world.Step(planned.FirstStep), loaded.Agents
-	if _, isGenerated := loaded.IsOverriddenByKey["agents.generate.count"]; isGenerated {
-		// Generated positions depend on radius and max_speed, which may differ. Their other inputs match.
-		initialAgents = nil
-	}
-	if firstStep < pilot.FirstStep || firstStep >= pilot.MinStep {
-		// The pilot lacks the scenario's first step, so its steps are only a sample.
-		firstStep, initialAgents = pilot.FirstStep, nil
+	difference, err := comparePilotAgents(ctx, pilot, spec, loaded)
+	if err != nil {
+		return nil, err
+	} else if difference != "" {
+		return nil, newMismatchError(fmt.Errorf("the scenario differs in the %s", difference))
 	}
 	stepCount := world.Step(min(planned.Steps-planned.FirstStep, planner.MaxAgentStepCount/spec.AgentCount))
-	recorder := workload.NewRecorder(planned.GetRules(), firstStep, int(spec.AgentCount))
-	lastStep := min(pilot.MinStep, firstStep+stepCount)
+	plannedStep := world.Step(planned.FirstStep)
+	firstStep := plannedStep
+	if firstStep >= pilot.MinStep { // The pilot's last steps are the nearest sample.
+		firstStep = pilot.MinStep - max(stepCount, min(minSampleStepCount,
+			world.Step(planner.MaxAgentStepCount/spec.AgentCount)))
+	}
+	firstStep = max(firstStep, getLastStepOfEarlierModels(pilot.RunStatus))
+	if firstStep >= pilot.MinStep && len(pilot.ModelChanges) > 0 {
+		return nil, newMismatchError(fmt.Errorf("an earlier model may have computed every step up to %d", firstStep))
+	}
+	lastStep := min(pilot.MinStep, max(firstStep, plannedStep)+stepCount)
+	recorder := workload.NewRecorder(planned.GetRules(), max(firstStep, lastStep-stepCount), int(spec.AgentCount))
 	selection := api.Selection{FirstStep: firstStep, LastStep: lastStep}
 	usage := planner.NewUsageRecorder(firstStep)
 	err = pilot.ScanSteps(ctx, pilot.RunReference, selection, func(record *world.Record) error {
 		usage.AddRecord(record)
+		if record.Step < lastStep-stepCount {
+			return nil
+		}
 		return recorder.AddRecord(record)
 	})
 	if err != nil {
 		return nil, err
 	}
 	options.Usage = usage.ExtrapolateUsage(options.StepCount)
-	if err := planner.CheckPilotTrace(recorder.GetTrace(), spec.GetRules(), initialAgents); err != nil {
+	if plannedStep >= lastStep {
+		options.Usage = usage.ExtrapolateLaterUsage(int(plannedStep-firstStep), options.StepCount)
+	}
+	if err := planner.CheckPilotTrace(recorder.GetTrace(), spec.GetRules()); err != nil {
 		return nil, newMismatchError(err)
 	}
 	return recorder.GetTrace(), nil
+}
+
+// getLastStepOfEarlierModels returns the step after which every record of run comes from its current model.
+func getLastStepOfEarlierModels(run *api.RunStatus) world.Step {
+	step := run.FirstStep
+	for _, change := range run.ModelChanges {
+		step = max(step, change.MaxStep+1)
+	}
+	return step
+}
+
+// comparePilotAgents describes the first difference between the initial agents of a scenario and of its pilot, or
+// returns "". A fork has no initial agents of its own to compare.
+func comparePilotAgents(
+	ctx context.Context, pilot openRun, spec *pb.RunSpec, loaded *scenario.Scenario,
+) (string, error) {
+	if loaded.From != nil || pilot.FirstStep > 0 {
+		return "", nil
+	}
+	snapshot, err := fork.ReadSnapshot(ctx, pilot.Client, pilot.RunStatus, 0)
+	if err != nil {
+		return "", err
+	}
+	// Generated states depend on the rules, which may differ.
+	_, isGenerated := loaded.IsOverriddenByKey["agents.generate.count"]
+	isComparable := !isGenerated || spec.GetRules() == loaded.Spec.GetRules()
+	encodeAgent := func(agent world.Agent) string {
+		return string(world.AppendRequest(nil, &world.Request{Agent: agent}))
+	}
+	for index, agent := range loaded.Agents {
+		switch saved := snapshot.Agents[index]; {
+		case agent.ID != saved.ID:
+			return fmt.Sprintf("id of agent %q", agent.ID), nil
+		case isComparable && agent.Position != saved.Position:
+			return fmt.Sprintf("initial position of agent %q", agent.ID), nil
+		case isComparable && encodeAgent(agent) != encodeAgent(saved):
+			return fmt.Sprintf("initial state of agent %q", agent.ID), nil
+		}
+	}
+	return "", nil
 }

@@ -42,10 +42,10 @@ func (plan *Plan) addCosts(options Options) {
 	}
 }
 
-// usageParts lists the disjoint totals that another one includes, by the conventions of OpenAI's API.
+// usageParts lists the totals that another one includes, by the conventions of OpenAI's API.
 var usageParts = map[string][]string{
-	"tokens":            {"prompt_tokens", "completion_tokens"},
-	"total_tokens":      {"prompt_tokens", "completion_tokens"},
+	"tokens":            {"prompt_tokens", "completion_tokens", "input_tokens", "output_tokens"},
+	"total_tokens":      {"prompt_tokens", "completion_tokens", "input_tokens", "output_tokens"},
 	"prompt_tokens":     {"cached_tokens", "cache_write_tokens"},
 	"input_tokens":      {"cached_tokens", "cache_write_tokens"},
 	"completion_tokens": {"reasoning_tokens"},
@@ -54,18 +54,29 @@ var usageParts = map[string][]string{
 
 // subtractPricedParts returns whole without the parts of name, at any depth, that have a price of their own.
 func (plan *Plan) subtractPricedParts(whole Usage, name string, prices map[string]float64) Usage {
+	var unpricedNames []string
 	for _, partName := range usageParts[name] {
 		index := slices.IndexFunc(plan.Usage, func(usage Usage) bool { return usage.Name == partName })
 		if _, isPriced := prices[partName]; !isPriced || index < 0 {
-			whole = plan.subtractPricedParts(whole, partName, prices)
+			unpricedNames = append(unpricedNames, partName)
 			continue
 		}
 		// A service of kind http may use these names for separate counts, which shows if the part is larger.
-		if part := plan.Usage[index]; part.PerCall <= whole.PerCall {
+		if part := plan.Usage[index]; part.PerCall <= whole.PerCall && !isPartOfAny(partName, whole.PricedParts) {
 			whole.Total = max(0, whole.Total-part.Total)
 			whole.TotalWithoutGrowth = max(0, whole.TotalWithoutGrowth-part.TotalWithoutGrowth)
 			whole.PricedParts = append(whole.PricedParts, partName)
 		}
 	}
+	for _, partName := range unpricedNames {
+		whole = plan.subtractPricedParts(whole, partName, prices)
+	}
 	return whole
+}
+
+// isPartOfAny reports whether name is one of wholeNames, or a direct part of one.
+func isPartOfAny(name string, wholeNames []string) bool {
+	return slices.ContainsFunc(wholeNames, func(wholeName string) bool {
+		return wholeName == name || slices.Contains(usageParts[wholeName], name)
+	})
 }

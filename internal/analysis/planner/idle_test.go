@@ -67,8 +67,8 @@ func TestPilotWhoseAgentsCanWakeRefusesAnotherRadius(t *testing.T) {
 	for town, isRefused := range map[string]bool{withRoutine: true, "model.stub.sleep={steps: 9, wake: never}": false} {
 		trace, _ := loadTown(t, town)
 		pilotRules := trace.Rules
-		require.NoError(t, CheckPilotTrace(trace, pilotRules, nil))
+		require.NoError(t, CheckPilotTrace(trace, pilotRules))
 		pilotRules.Radius++
-		require.Equal(t, isRefused, CheckPilotTrace(trace, pilotRules, nil) != nil)
+		require.Equal(t, isRefused, CheckPilotTrace(trace, pilotRules) != nil)
 	}
 }

@@ -53,18 +53,13 @@ func CheckPilotSpec(pilot, planned *pb.RunSpec) error {
 }
 
 // CheckPilotTrace returns an error unless a run with trace.Rules could produce the positions and the idle
-// steps in trace. initialAgents is empty, or has the planned states at trace.FirstStep.
-func CheckPilotTrace(trace *workload.Trace, pilotRules world.Rules, initialAgents []world.Agent) error {
+// steps in trace.
+func CheckPilotTrace(trace *workload.Trace, pilotRules world.Rules) error {
 	previous, rules := trace.Frames[0], trace.Rules
 	hasSameNeighbors := rules.Radius == pilotRules.Radius && rules.Metric == pilotRules.Metric &&
 		rules.MaxNeighbors == pilotRules.MaxNeighbors
 	if !hasSameNeighbors && trace.CountSteps(workload.IdleUntilChange, workload.WakingCall) > 0 {
 		return errors.New("the scenario differs in radius, metric or max_neighbors, which decide when idle agents wake")
-	}
-	for index, agent := range initialAgents {
-		if agent.Position != previous.Positions[index] {
-			return fmt.Errorf("the scenario differs in the initial position of agent %q", agent.ID)
-		}
 	}
 	for _, frame := range trace.Frames {
 		for agent, position := range frame.Positions {

@@ -115,7 +115,7 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	plan := &Plan{
 		AgentCount: trace.AgentCount, SimulatedStepCount: int(trace.LastStep - trace.FirstStep),
 		IdleStepCount: trace.CountSteps(workload.IdleUntilChange, workload.IdleNeverWaking, workload.IdleUntilMessage),
-		StoredBytes:   int64(trace.MeanRecordBytes * float64(trace.AgentCount*len(trace.Frames))),
+		StoredBytes:   int64(trace.MeanRecordBytes*float64(trace.AgentCount*len(trace.Frames))) - trace.InitialBytes,
 		Forecasts:     make([]Forecast, len(options.SlotCounts)), Trials: options.listTrials(),
 	}
 	if options.Backend.HasGPU() {
@@ -143,6 +143,7 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 		plan.Trials[index].IsRecommended = trial.WallSeconds < (1-minRecommendedGain)*largest.WallSeconds
 	}
 	plan.extrapolateTotals(max(options.StepCount, plan.SimulatedStepCount))
+	plan.StoredBytes += trace.InitialBytes
 	plan.addCosts(options)
 	lookaheads, err := compareLookaheads(ctx, trace, options)
 	plan.Lookaheads = lookaheads

@@ -91,6 +91,32 @@ func (recorder *UsageRecorder) ExtrapolateUsage(stepCount int) (forecasts []Usag
 		usage.Total = usage.TotalWithoutGrowth + remainingCallCount*usage.GrowthPerStep*(remainingStepCount+1)/2
 		forecasts = append(forecasts, usage)
 	}
+	limitPartsToWholes(forecasts)
+	return forecasts
+}
+
+// limitPartsToWholes keeps a total from growing faster than one that includes it, which it would soon exceed.
+func limitPartsToWholes(forecasts []Usage) {
+	for range 2 { // the depth of usageParts
+		for _, whole := range forecasts {
+			for index, part := range forecasts {
+				if slices.Contains(usageParts[whole.Name], part.Name) && part.PerCall <= whole.PerCall &&
+					part.GrowthPerStep > whole.GrowthPerStep {
+					forecasts[index].GrowthPerStep = whole.GrowthPerStep
+					forecasts[index].Total = part.TotalWithoutGrowth + whole.Total - whole.TotalWithoutGrowth
+				}
+			}
+		}
+	}
+}
+
+// ExtrapolateLaterUsage is ExtrapolateUsage for the steps that follow the first skippedCount, which include the pilot.
+func (recorder *UsageRecorder) ExtrapolateLaterUsage(skippedCount, stepCount int) []Usage {
+	forecasts := recorder.ExtrapolateUsage(skippedCount + stepCount)
+	for index, skipped := range recorder.ExtrapolateUsage(skippedCount) {
+		forecasts[index].Total -= skipped.Total
+		forecasts[index].TotalWithoutGrowth -= skipped.TotalWithoutGrowth
+	}
 	return forecasts
 }
 

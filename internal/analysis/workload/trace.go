@@ -78,6 +78,8 @@ type Trace struct {
 	Frames []*Frame
 	// MeanRecordBytes is the mean stored size of an agent step before compression.
 	MeanRecordBytes float64
+	// InitialBytes is the part of a recorded size that belongs to Frames[0], whose records hold every value whole.
+	InitialBytes int64
 
 	// generator is nil unless the trace comes from the stub town.
 	generator *Generator
@@ -170,6 +172,9 @@ func (recorder *Recorder) AddRecord(record *world.Record) error {
 	if int(recorder.expected.Agent) == trace.AgentCount {
 		recorder.expected = world.AgentStep{Step: record.Step + 1}
 		trace.Frames, trace.LastStep = append(trace.Frames, frame), record.Step
+		if len(trace.Frames) == 1 {
+			trace.InitialBytes = int64(recorder.totalBytes)
+		}
 		trace.MeanRecordBytes = float64(recorder.totalBytes) / float64(len(trace.Frames)*trace.AgentCount)
 	}
 	return nil
