@@ -18,6 +18,9 @@ const (
 	// request that is sent while the server closes the connection can be indistinguishable from one lost in mid-call.
 	idleTimeout = 1500 * time.Millisecond
 
+	// minRejectableBytes exempts from writeErrorDelay the alert with which TLS closes a connection.
+	writeErrorDelay, minRejectableBytes = 500 * time.Millisecond, 256
+
 	// The path to a service is lost once its machine has acknowledged nothing for pathTimeout. A kernel
 	// acknowledges data and keepalive probes however slow the service is, so this never ends a slow call.
 	pathTimeout                    = 7 * time.Second
@@ -106,9 +109,14 @@ func (connection *connection) Read(buffer []byte) (int, error) {
 
 func (connection *connection) Write(buffer []byte) (int, error) {
 	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
 	byteCount, err := connection.Conn.Write(buffer)
 	connection.isUndelivered = connection.isUndelivered || connection.hasEnded || err != nil
+	connection.mutex.Unlock()
+	// A service may reject a large request by its headers, and close. The transport discards that response unless it
+	// reads it before this error.
+	if len(buffer) >= minRejectableBytes && (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)) {
+		time.Sleep(writeErrorDelay)
+	}
 	return byteCount, connection.explainError(err)
 }
 

@@ -11,10 +11,12 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"outstep/internal/worker/model/openai"
 )
@@ -43,8 +45,17 @@ func (caller *Caller) postRequest(
 	reader := bytes.NewReader(body)
 	var isAbandoned, hasStarted atomic.Bool
 	var reused net.Conn
+	exchangeCtx, stopConnectTimer := ctx, func() bool { return false }
+	if target.url.Scheme == "https" { // The transport allows a proxy a minute between the dial and the handshake.
+		var cancel context.CancelCauseFunc
+		exchangeCtx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		stopConnectTimer = time.AfterFunc(2*connectTimeout, func() { cancel(os.ErrDeadlineExceeded) }).Stop
+		defer stopConnectTimer()
+	}
 	trace := &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { // called by RoundTrip itself
+			stopConnectTimer()
 			target.hasPermanentError.Store(false)
 			if info.Reused {
 				reused = info.Conn
@@ -74,7 +85,7 @@ func (caller *Caller) postRequest(
 		Method: http.MethodPost, URL: target.url, Header: caller.buildHeader(target, attempt, digest),
 		Body: io.NopCloser(reader), ContentLength: reader.Size(),
 	}
-	answer, err := httpTransport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	answer, err := httpTransport.RoundTrip(request.WithContext(httptrace.WithClientTrace(exchangeCtx, trace)))
 	if err != nil {
 		// Only a reused connection can have been closed for idleness. A service that
 		// drops new connections too must use up retry_timeout, or it would be retried forever.

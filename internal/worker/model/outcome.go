@@ -32,7 +32,7 @@ func (caller *Caller) classifyTransportError(
 	switch {
 	case errors.Is(ctx.Err(), context.Canceled):
 		return newCanceledError(mayBeBilled)
-	case !mayBeBilled:
+	case !mayBeBilled || isHandshakeRefused(err):
 		failure = caller.classifyConnectionError(target, err)
 	case ctx.Err() != nil:
 		return newError(pb.Outcome_OUTCOME_FAILED,
@@ -45,6 +45,13 @@ func (caller *Caller) classifyTransportError(
 	return failure
 }
 
+// isHandshakeRefused reports an alert about the client's certificate, which in TLS 1.3 arrives only after the request
+// is written. Package tls exports no type for a received alert.
+func isHandshakeRefused(err error) bool {
+	alert, ok := errors.AsType[*net.OpError](err)
+	return ok && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate")
+}
+
 // classifyConnectionError classifies an attempt whose request did not reach the service.
 // A permanent error pauses the run only if no other endpoint may still work.
 func (caller *Caller) classifyConnectionError(target *endpoint, err error) *Error {
@@ -54,7 +61,7 @@ func (caller *Caller) classifyConnectionError(target *endpoint, err error) *Erro
 	if isPlaintextPort {
 		failure.Message += "; the URL may need http:// in place of https://"
 	}
-	target.hasPermanentError.Store(isPlaintextPort || isUntrusted)
+	target.hasPermanentError.Store(isPlaintextPort || isUntrusted || isHandshakeRefused(err))
 	mayWork := func(candidate *endpoint) bool { return !candidate.hasPermanentError.Load() }
 	if !slices.ContainsFunc(caller.endpoints, mayWork) {
 		failure.Outcome, failure.Unbilled = pb.Outcome_OUTCOME_FATAL, true
@@ -71,10 +78,13 @@ func classifyErrorResponse(target *endpoint, received response, apiError *openai
 	}
 	serviceMessage := string(received.body)
 	isQuotaExhausted := target.servesCompletions && received.status == http.StatusPaymentRequired
+	// The text of a step's own exception can be about the simulated world, and follow paid work.
+	mayBeStepError := !target.servesCompletions && apiError != nil && !apiError.HasCode &&
+		(received.status == http.StatusUnprocessableEntity || received.status == http.StatusInternalServerError)
 	// A service of kind http may pass on its provider's error.
 	if apiError != nil {
 		failure.MayBeQuotaExhausted = apiError.MayBeQuotaExhausted
-		isQuotaExhausted = isQuotaExhausted || apiError.IsQuotaExhausted ||
+		isQuotaExhausted = isQuotaExhausted || apiError.IsQuotaExhausted && !mayBeStepError ||
 			apiError.MayBeQuotaExhausted && failure.Outcome != pb.Outcome_OUTCOME_REJECTED
 		if target.servesCompletions {
 			serviceMessage = apiError.Message
@@ -84,7 +94,8 @@ func classifyErrorResponse(target *endpoint, received response, apiError *openai
 		}
 	}
 	if isQuotaExhausted {
-		failure.Outcome, failure.Unbilled = pb.Outcome_OUTCOME_FATAL, failure.Outcome != pb.Outcome_OUTCOME_FAILED
+		failure.Unbilled = failure.Outcome != pb.Outcome_OUTCOME_FAILED && !mayBeStepError
+		failure.Outcome = pb.Outcome_OUTCOME_FATAL
 	} else if received.status == http.StatusTooManyRequests && strings.Contains(serviceMessage, "Request too large") {
 		// The request alone exceeds a limit on tokens per minute, so no delay helps.
 		failure.Outcome, failure.Unbilled, failure.RetryAfter = pb.Outcome_OUTCOME_INVALID, true, 0

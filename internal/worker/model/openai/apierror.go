@@ -13,6 +13,8 @@ import (
 
 // APIError is the content of an error response.
 type APIError struct {
+	// HasCode is false if the error is only a text.
+	HasCode bool
 	Message string
 	// Status is the HTTP status that the content implies, or 0. Gateways report errors under status 200.
 	Status int
@@ -94,6 +96,7 @@ func parseErrorFields(fields map[string]any) *APIError {
 	apiError.MayBeQuotaExhausted = strings.Contains(codeList+" "+message, "insufficient_quota")
 	apiError.IsQuotaExhausted = quotaPattern.MatchString(codeList+" "+message) ||
 		apiError.MayBeQuotaExhausted && paymentPattern.MatchString(message)
+	apiError.HasCode = len(codes) > 0
 	apiError.IsRepeatable = systemRolePattern.MatchString(message) || unparsedReplyPattern.MatchString(message)
 	return apiError
 }
