@@ -20,7 +20,8 @@ import (
 type cellEncoder func(buffer []byte, cell string) ([]byte, error)
 
 type csvScanner struct {
-	layout fileLayout
+	layout    fileLayout
+	delimiter rune
 	// names and encoders have an element for each column, once the header is read.
 	names    []string
 	encoders []cellEncoder
@@ -33,7 +34,7 @@ var bareReturnPattern = regexp.MustCompile(`^[^\r\n]*\r[^\r\n]`)
 
 // scanCSVAgents reads a header and then one agent from each row. It skips rows whose cells are all blank.
 func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter rune, visit agentVisitor) error {
-	lines, scanner := newLineReader(reader), csvScanner{layout: layout}
+	lines, scanner := newLineReader(reader), csvScanner{layout: layout, delimiter: delimiter}
 	rows := csv.NewReader(&cellLimitReader{source: lines, delimiter: byte(delimiter)})
 	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = delimiter, -1, true
 	for {
@@ -72,6 +73,9 @@ func (scanner *csvScanner) readRow(line int, cells []string, visit agentVisitor)
 		return fmt.Errorf("the row has %d cells and the header has %d; give each column one cell, "+
 			"and put a cell that contains the delimiter in quotes", len(cells), len(scanner.names))
 	}
+	if err := scanner.checkRowBoundaries(cells); err != nil {
+		return err
+	}
 	scanner.members, scanner.buffer = scanner.members[:0], scanner.buffer[:0]
 	for index, cell := range cells {
 		name, start := scanner.names[index], len(scanner.buffer)
@@ -87,7 +91,26 @@ func (scanner *csvScanner) readRow(line int, cells []string, visit agentVisitor)
 	return visit(line, scanner.members)
 }
 
+// checkRowBoundaries refuses a row that is likely a header, or several rows of a TSV file without quoting.
+func (scanner *csvScanner) checkRowBoundaries(cells []string) error {
+	isName := func(cell, name string) bool { return strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")) == name }
+	if len(cells) > 1 && slices.EqualFunc(cells, scanner.names, isName) {
+		return errors.New("the row repeats the header; remove it")
+	}
+	for _, cell := range cells {
+		if lineBreakCount := strings.Count(cell, "\n"); scanner.delimiter == '\t' && len(cells) > 1 &&
+			lineBreakCount > 0 && strings.Count(cell, "\t") == lineBreakCount*(len(cells)-1) {
+			return fmt.Errorf("the quoted cell %.64q seems to contain further rows; if its first quote is text, "+
+				"put the cell in quotes and double that one, or else remove the tabs from the cell", cell)
+		}
+	}
+	return nil
+}
+
 func (scanner *csvScanner) readHeader(cells []string) error {
+	if strings.HasSuffix(cells[len(cells)-1], "\r") {
+		return errors.New(`lines end in CR CR LF; save the file with LF or CRLF, in Python with open(..., newline="")`)
+	}
 	for _, cell := range cells {
 		name := strings.TrimSpace(cell)
 		scanner.names = append(scanner.names, name)

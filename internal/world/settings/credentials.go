@@ -57,8 +57,14 @@ func replaceCredentials(address *url.URL, placeholder string) *url.URL {
 		if !hasName {
 			name, value = "", parameter
 		}
+		// Some servers also separate parameters with ';'.
+		for _, next := range strings.Split(parameter, ";")[1:] {
+			if nextName, _, _ := strings.Cut(next, "="); IsCredentialName(nextName) || len(next) >= minKeyBytes {
+				name = "key"
+			}
+		}
 		switch {
-		case ordinaryNamePattern.MatchString(name),
+		case value != credentialPlaceholder && ordinaryNamePattern.MatchString(name),
 			!IsCredentialName(name) && len(value) < minKeyBytes && value != credentialPlaceholder:
 			parameters = append(parameters, parameter)
 		case placeholder != "":
@@ -84,7 +90,9 @@ func RedactURL(address string) string {
 	if err != nil {
 		return address
 	}
-	if redacted := replaceCredentials(parsed, credentialPlaceholder); !haveEqualCredentials(parsed, redacted) {
+	// A fragment is never sent, but can be the rest of a key that contains '#'.
+	if redacted := replaceCredentials(parsed, credentialPlaceholder); !haveEqualCredentials(parsed, redacted) ||
+		parsed.Fragment != "" {
 		return redacted.String()
 	}
 	return address

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Every CSV cell is a string unless the scenario says otherwise, so a string in an agent's state may
@@ -25,6 +27,16 @@ func convertKey(_ string, value any) any {
 		return string(text)
 	}
 	return value
+}
+
+// checkCollection refuses a string that spells a list or an object, since len and index would see its bytes.
+func checkCollection(_ string, value any) (any, error) {
+	text, _ := value.(string)
+	if encoded := jsontext.Value(text); (encoded.Kind() == '[' || encoded.Kind() == '{') && encoded.IsValid() {
+		return nil, fmt.Errorf("%w: %.64q is not a list or an object; if it is a CSV cell, list its column in "+
+			"agents.columns.json", ErrAmbiguousText, text)
+	}
+	return convertKey("", value), nil
 }
 
 var (
@@ -154,8 +166,12 @@ func isEqual(first, second any) bool {
 	}
 }
 
-// isEqualAsBoolean also treats the numbers 1 and 0, and the string "on", as spellings of a boolean.
-func isEqualAsBoolean(first, second any) bool {
+// isEqualByValue also treats the numbers 1 and 0, and the string "on", as spellings of a boolean, and compares an id
+// with a number by value.
+func isEqualByValue(first, second any) bool {
+	if !hasType[bool](first, second) {
+		return isEqual(convertKey("", first), convertKey("", second))
+	}
 	if _, isBoolean := first.(bool); isBoolean {
 		first, second = second, first
 	}

@@ -22,8 +22,8 @@ var templateFunctions = template.FuncMap{
 	"js":       bindPrinter(template.JSEscaper),
 	"urlquery": bindPrinter(template.URLQueryEscaper),
 
-	// instrumentList inserts these, and checkCondition.
-	"printValue": printValue, "convertKey": convertKey,
+	// instrumentList inserts this, convertKey and checkCondition.
+	"printValue": printValue,
 }
 
 var errNullValue = errors.New("the value is null; put {{with}} around it, or print it with json")

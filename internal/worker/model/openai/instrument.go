@@ -7,7 +7,9 @@ import (
 
 // argumentFilters name the function through which the arguments of a predefined one pass. The predefined
 // functions cannot be wrapped: package template does not export them, and evaluates those of "and" lazily.
-var argumentFilters = map[string]string{"and": "checkCondition", "not": "checkCondition", "index": "convertKey"}
+var argumentFilters = map[string]string{
+	"and": "checkCondition", "not": "checkCondition", "index": "convertKey", "len": "convertKey",
+}
 
 // instrumentList rewrites each {{X}} under list as {{X | printValue "X"}} and each {{if X}} as
 // {{if X | checkCondition "X"}}, and begins each block with an empty write. Package template has

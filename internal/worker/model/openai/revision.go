@@ -13,7 +13,7 @@ import (
 //
 //	0: A memory is dropped for each new one. Templates treat every string as text.
 //	1: Memories are dropped in batches. Templates read strings as conditions.go describes.
-//	2: The retry of a rejected reply has a seed. Templates use compareUnambiguously, isEqualAsBoolean and
+//	2: The retry of a rejected reply has a seed. Templates use compareUnambiguously, isEqualByValue and
 //	   printChecked. More labels mark a draft. Silence leaves public unchanged. Excess initial memories are refused.
 //	   Agents walk as moveAlongRay describes, and no prompt or edit revives a reached destination.
 const LatestRevision = 2
@@ -25,8 +25,10 @@ func DependsOnRevision(err error) bool {
 
 // buildConditionFunctions returns the template functions that depend on the revision.
 func buildConditionFunctions(revision int32) template.FuncMap {
-	compare, equals, check, printf := compareUnambiguously, isEqualAsBoolean, checkCondition, printChecked
+	compare, equals, check, printf := compareUnambiguously, isEqualByValue, checkCondition, printChecked
+	var convert any = checkCollection
 	if revision < 2 {
+		convert = convertKey
 		compare, equals, printf = compareValues, isEqual, printFormatted
 	}
 	if revision == 0 {
@@ -42,6 +44,7 @@ func buildConditionFunctions(revision int32) template.FuncMap {
 	return template.FuncMap{
 		"checkCondition": check,
 		"printf":         printf,
+		"convertKey":     convert,
 		"eq": func(value, first any, others ...any) bool {
 			return slices.ContainsFunc(append(others, first), func(other any) bool { return equals(value, other) })
 		},

@@ -36,6 +36,18 @@ func TestTemplate_ComparesABooleanWithANumber(t *testing.T) {
 	require.Equal(t, "true true true false false", prompt)
 }
 
+func TestTemplate_RefusesTheBytesOfAListAndComparesAnIDByValue(t *testing.T) {
+	for _, text := range []string{`{{len "[7,8]"}}`, `{{index "[7,8]" 0}}`, `{{"{}" | len}}`} {
+		_, err := renderPrompt(t, text)
+		assert.ErrorIs(t, err, ErrAmbiguousText, text)
+	}
+	prompt, err := renderPrompt(t, `{{len .name}} {{len .profile.likes}} {{len $.Neighbors}}`)
+	require.NoError(t, err)
+	require.Equal(t, "3 2 1", prompt)
+	require.True(t, isEqualByValue(freeText("7"), decodeValue([]byte("7.0"))))
+	require.False(t, isEqualByValue(freeText("7"), "7.0"))
+}
+
 func TestTemplate_RefusesAnUnsuitableFormatBesidePercentSigns(t *testing.T) {
 	for _, text := range []string{`{{printf "%d%%" .price}}`, `{{printf "%d" "5%"}}`, `{{printf "%s %s" "5%"}}`} {
 		_, err := renderPrompt(t, text)

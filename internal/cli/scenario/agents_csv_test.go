@@ -1,0 +1,23 @@
+package scenario
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestCSVWithDoubtfulRowBoundariesIsRefused(t *testing.T) {
+	scanText := func(text string) error {
+		visit := func(int, []member) error { return nil }
+		return scanCSVAgents("agents.tsv", strings.NewReader(text), fileLayout{}, '\t', visit)
+	}
+	for text, expected := range map[string]string{
+		"id\tjob\r\r\na\tbaker\r\r\n":                  ":1: lines end in CR CR LF",
+		"id\tjob\na\tbaker\n\ufeffid\tjob\nb\tsmith\n": ":3: the row repeats the header",
+		"id\tjob\na\t\"Big\nb\tsmith\nc\tis 6\"\n":     "seems to contain further rows",
+	} {
+		assert.ErrorContains(t, scanText(text), expected, text)
+	}
+	assert.NoError(t, scanText("id\tjob\r\nid\t\"two\nlines\"\r\n"))
+}

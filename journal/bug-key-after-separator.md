@@ -1,0 +1,9 @@
+# A key after # or ; in a model URL was stored and served
+
+**Found.** Model testers of the connectors found such keys in the spec of a run.
+
+**Cause.** Queries were split only at `&`, and a URL whose only secret was its fragment counted as having none.
+
+**Fix.** A parameter with a credential after `;` is a credential as a whole, and so is any fragment.
+
+**Test.** `TestKeyInAModelURLIsNotStored`.
