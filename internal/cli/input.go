@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"outstep/internal/pb"
+	"outstep/internal/worker/model/openai"
 	"outstep/internal/world"
 )
 
@@ -34,9 +36,31 @@ func newInputCommand() *cobra.Command {
 			return newInputError("STEP must be between %d and %d, got %d", run.FirstStep+1, run.Steps, step)
 		}
 		request, err := readInput(ctx, run, command.Flags().Arg(1), step)
+		if err != nil {
+			return err
+		}
+		body, err := buildRequestBody(ctx, run, request)
 		if err == nil {
-			_, err = protectTerminal(command.OutOrStdout()).Write(append(world.AppendRequest(nil, request), '\n'))
+			_, err = protectTerminal(command.OutOrStdout()).Write(append(body, '\n'))
 		}
 		return err
 	})
+}
+
+// buildRequestBody returns what a worker sends in the first attempt at request.
+func buildRequestBody(ctx context.Context, run openRun, request *world.Request) ([]byte, error) {
+	spec, err := run.GetSpec(ctx, run.RunReference)
+	if err != nil || spec.GetModel().GetKind() != pb.ModelKind_MODEL_KIND_OPENAI {
+		return world.AppendRequest(nil, request), err
+	}
+	if changeStep := getLastStepOfEarlierModels(run.RunStatus); request.Step <= changeStep {
+		return nil, newInputError("the requests up to step %d may have used earlier model settings, "+
+			"which the run no longer has", changeStep)
+	}
+	adapter, err := openai.NewAdapter(spec)
+	if err != nil {
+		return nil, err
+	}
+	body, _, err := adapter.BuildRequest(request, "")
+	return body, err
 }

@@ -29,6 +29,9 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	if err != nil {
 		return err
 	}
+	if err := submission.Edits.ClearReachedDestinations(submission.Spec, snapshot.Agents); err != nil {
+		return err
+	}
 	agents, err := submission.Edits.Apply(snapshot.Agents, origin.ID == submission.runID)
 	if err != nil {
 		return inputError{err}

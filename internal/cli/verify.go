@@ -73,6 +73,15 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 	if err != nil {
 		return err
 	}
+	if changeStep := getLastStepOfEarlierModels(run.RunStatus); check.isRerun && len(run.ModelChanges) > 0 &&
+		firstStep <= changeStep {
+		if lastStep <= changeStep {
+			return newInputError("--rerun needs a step after %d, up to which the run may have used an earlier model",
+				changeStep)
+		}
+		check.command.PrintErrf("Skipping the steps up to %d, which an earlier model may have computed.\n", changeStep)
+		firstStep = changeStep + 1
+	}
 	spec, err := run.GetSpec(ctx, run.RunReference)
 	if err != nil {
 		return err
