@@ -4,6 +4,6 @@
 
 **Cause.** Queries were split only at `&`, and a URL whose only secret was its fragment counted as having none.
 
-**Fix.** A parameter with a credential after `;` is a credential as a whole, and so is any fragment.
+**Fix.** A parameter with a credential after `;` is a credential as a whole, and so is a fragment that is long or names one.
 
 **Test.** `TestKeyInAModelURLIsNotStored`.

@@ -90,9 +90,9 @@ func RedactURL(address string) string {
 	if err != nil {
 		return address
 	}
-	// A fragment is never sent, but can be the rest of a key that contains '#'.
+	// A fragment is never sent, but would be saved.
 	if redacted := replaceCredentials(parsed, credentialPlaceholder); !haveEqualCredentials(parsed, redacted) ||
-		parsed.Fragment != "" {
+		IsCredentialName(parsed.Fragment) || len(parsed.Fragment) >= minKeyBytes {
 		return redacted.String()
 	}
 	return address
