@@ -21,6 +21,7 @@ from ._protocol import StepFunction
 from ._server import Membership, StepServer
 from ._settings import Settings
 from ._signals import ShutdownSignals
+from ._sources import SourceLog
 
 CHILD_VARIABLE = "OUTSTEP_SERVICE_CHILD"
 
@@ -66,7 +67,8 @@ class _Supervisor:
         self._max_silence_seconds = max(settings.max_join_age_seconds, _MIN_SILENCE_SECONDS)
         self._children: set[asyncio.subprocess.Process] = set()
         self._stop_signal: signal.Signals | None = None
-        self._source_times = {path: _get_modification_time(path) for path in _list_source_paths()}
+        self._sources = SourceLog(Path(directory))
+        self._sources.record_modules()
 
     async def maintain_child(self, index: int) -> None:
         """Run child `index`, and replace it as long as a replacement would run the same code."""
@@ -80,10 +82,9 @@ class _Supervisor:
                 if self._unready_indexes:
                     self.stop_children(signal.SIGTERM)
                 return
-            for path, modification_time in self._source_times.items():
-                if _get_modification_time(path) != modification_time:
-                    logger.error("%s, and is not replaced because %r has changed.", event, path)
-                    return
+            if (path := self._sources.find_changed_path()) is not None:
+                logger.error("%s, and is not replaced because %r has changed.", event, path)
+                return
             logger.warning("%s; starting a replacement.", event)
 
     def stop_children(self, stop_signal: signal.Signals) -> None:
@@ -151,19 +152,6 @@ class _Supervisor:
         )
 
 
-def _list_source_paths() -> list[str]:
-    # Reading __dict__ does not trigger a lazy module's __getattr__.
-    namespaces = [getattr(module, "__dict__", {}) for module in list(sys.modules.values())]
-    return [path for namespace in namespaces if isinstance(path := namespace.get("__file__"), str)]
-
-
-def _get_modification_time(path: str) -> float | None:
-    try:
-        return os.path.getmtime(path)
-    except OSError:
-        return None
-
-
 async def serve_as_child(step: StepFunction, settings: Settings, assignment: str) -> None:
     """Serve until SIGTERM or the supervisor's death. `assignment` comes from CHILD_VARIABLE."""
     directory, index, *descriptors = json.loads(assignment)
@@ -184,7 +172,7 @@ async def serve_as_child(step: StepFunction, settings: Settings, assignment: str
     server = StepServer(step, settings, listeners, Membership(Path(directory), index))
     peer_listener = await server.listen_for_peers()
     control.send(b"\0")
-    heartbeats = asyncio.create_task(_send_heartbeats(control))
+    heartbeats = asyncio.create_task(_send_heartbeats(control, SourceLog(Path(directory))))
     await drain.wait()
     await server.drain_calls(abort=asyncio.Event())  # the supervisor aborts with SIGKILL
     peer_listener.close()
@@ -193,8 +181,9 @@ async def serve_as_child(step: StepFunction, settings: Settings, assignment: str
     control.close()
 
 
-async def _send_heartbeats(control: socket.socket) -> None:
+async def _send_heartbeats(control: socket.socket, sources: SourceLog) -> None:
     while True:
         with contextlib.suppress(OSError):  # the supervisor may be suspended or dead
             control.send(b"\0", socket.MSG_DONTWAIT)
+            sources.record_modules()  # a step may import further ones
         await asyncio.sleep(_HEARTBEAT_SECONDS)
