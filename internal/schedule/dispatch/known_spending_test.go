@@ -1,0 +1,210 @@
+package dispatch
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/test/fixtures/knownbug"
+)
+
+func TestExactBudgetCountsFasterCallsThatReportNoUsage(t *testing.T) {
+	const affordableCount, reportingCount = 200, 100
+	fixture, callCount := newFixture(t, 50), 0
+	run := fixture.addIsolatedAgents(50, &pb.Model{
+		Budget: usageMap{"tokens": 1000 * affordableCount}, MaxUsagePerCall: usageMap{"tokens": 1000},
+	})
+	for range 40 {
+		latency, usage := time.Second, usageMap{"tokens": 1000}
+		if callCount >= reportingCount {
+			latency, usage = 100*time.Millisecond, nil
+		}
+		for _, start := range fixture.takeStarts(latency) {
+			callCount++
+			fixture.sendReport(start, &pb.CallReport{HasContent: true, Usage: usage})
+			run.Advance(start.Agent, run.GetState(start.Agent))
+			run.SetProgress(addRecord(run.ledger.GetProgress(), usage))
+		}
+	}
+	require.LessOrEqual(knownbug.ExpectFailure(t), callCount, affordableCount, "paid calls")
+}
+
+func TestCheapCallsAdmitNoWindowOfExpensiveOnes(t *testing.T) {
+	const budget, cheapCount, highCost = 100_000.0, 25_000, 1000.0
+	fixture, spent := newFixture(t, 256), 0.0
+	fixture.addIsolatedAgents(256, &pb.Model{Budget: usageMap{"tokens": budget}})
+	fixture.answerUntilPaused(func(start Start) {
+		cost := highCost
+		if spent < cheapCount {
+			cost = 1
+		}
+		spent += cost
+		fixture.saveStepsWithUsage(usageMap{"tokens": cost}, start)
+	})
+	require.LessOrEqual(knownbug.ExpectFailure(t), spent, budget+minTrialCalls*highCost, "spent tokens")
+}
+
+func TestTheUsageOfAHedgeThatIsNotSavedIsCounted(t *testing.T) {
+	var totals []float64
+	for _, savedTokens := range []float64{10, 1000} {
+		fixture := newFixture(t, 5, 5)
+		run, original := fixture.addStraggler(oneHedge)
+		hedge := fixture.takeOneStart(time.Minute)
+		previousTotal := run.ledger.GetProgress().GetUsage()["tokens"]
+		fixture.sendReport(original, &pb.CallReport{Usage: usageMap{"tokens": 10}})
+		fixture.sendReport(hedge, &pb.CallReport{Usage: usageMap{"tokens": 1000}})
+		run.Advance(hedge.Agent, run.GetState(hedge.Agent))
+		run.SetProgress(addRecord(run.ledger.GetProgress(), usageMap{"tokens": savedTokens}))
+		usage := (&pb.Run{Ledger: run.PrepareLedger()}).ComputeUsage(run.ledger.GetProgress())
+		totals = append(totals, usage["tokens"]-previousTotal)
+	}
+	require.Equal(knownbug.ExpectFailure(t), []float64{1010, 1010}, totals, "tokens, whichever call is saved")
+}
+
+func TestLoweringTheHedgeBudgetTakesEffectAtOnce(t *testing.T) {
+	fixture := newFixture(t, 10)
+	run, _ := fixture.addStraggler(&pb.Model{HedgeBudget: 1})
+	run.SetModel(&pb.Model{HedgeBudget: 0.001})
+	require.Empty(knownbug.ExpectFailure(t), fixture.takeStarts(time.Minute), "hedges after 41 steps")
+}
+
+func TestLoweringThePredictionBudgetTakesEffectAtOnce(t *testing.T) {
+	fixture := newFixture(t, 10)
+	run, _ := fixture.addStraggler(&pb.Model{PredictionBudget: 1})
+	run.SetModel(&pb.Model{PredictionBudget: 0.001})
+	require.Empty(knownbug.ExpectFailure(t), fixture.takeStarts(time.Minute), "predictions after 41 steps")
+}
+
+func TestHedgesLeaveTheBudgetOfStepsAfterAPauseStep(t *testing.T) {
+	fixture := newFixture(t, 5)
+	run, _ := fixture.addStraggler(&pb.Model{HedgeBudget: 1, Budget: usageMap{pb.CallsUsage: 2000}})
+	run.SetLastStep(100)
+	require.Empty(knownbug.ExpectFailure(t), fixture.takeStarts(time.Minute), "hedges in a run of 2,000 calls")
+}
+
+func TestASlowRunCancelsNoHealthyCallOfAFastOne(t *testing.T) {
+	service, random := newServiceWithoutRuns(t, 32, 16), rand.New(rand.NewPCG(1, 1))
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		latency := 300 * time.Millisecond
+		if start.Run == 1 {
+			latency = 25 * time.Second
+		} else if random.IntN(5) == 0 {
+			latency = 4 * time.Second
+		}
+		return latency, &pb.CallReport{}
+	}
+	slowModel := buildModelAt("slow")
+	slowModel.CallsPerEndpoint = 256
+	service.addColdRun(256, 1000, slowModel)
+	service.serveCalls(time.Minute)
+	model := buildModelAt("fast")
+	model.MaxCallsPerSecond = 1.5
+	service.addColdRun(32, 1, model)
+	service.serveCalls(30 * time.Minute)
+	require.Zero(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_CANCELED], "canceled calls")
+}
+
+func TestAServerThatSlowsDownGetsFewRepeatedCalls(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 128)
+	service.addColdRun(1000, 1000, buildModelAt("a"))
+	service.serveCalls(20 * time.Second)
+	service.respond = service.respondInOrder(func() time.Duration { return time.Second })
+	successCount := service.serveCalls(10 * time.Minute)
+	require.Less(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_FAILED], successCount/10, "timeouts")
+}
+
+func TestCallsOfADisconnectedWorkerCountTowardMaxConcurrentCalls(t *testing.T) {
+	fixture := newFixture(t, 10)
+	fixture.addIsolatedAgents(20, &pb.Model{MaxConcurrentCalls: 4})
+	require.Len(t, fixture.takeStarts(0), 4)
+	fixture.addWorker(2, 10)
+	fixture.RemoveWorker(fixture.now, 1)
+	require.Empty(knownbug.ExpectFailure(t), fixture.takeStarts(0), "calls beside the 4 that still run")
+}
+
+func TestWaitingTasksCountTowardCallsPerEndpoint(t *testing.T) {
+	const limit = 8
+	service, model := newServiceWithoutRuns(t, 5, 3), buildModelAt("a", "b")
+	model.CallsPerEndpoint = limit
+	run, peakCount := service.addColdRun(600, 1000, model), 0
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		latency, report := respondInASecond(start)
+		return latency << start.URLIndex, report
+	}
+	service.observeReport = func(Start, *pb.CallReport) {
+		for _, route := range run.routes.List() {
+			peakCount = max(peakCount, route.RunningCount)
+		}
+	}
+	service.serveCalls(5 * time.Minute)
+	require.LessOrEqual(knownbug.ExpectFailure(t), peakCount, limit, "concurrent calls at one URL")
+}
+
+func TestCallsPerEndpointCoversEveryModelNameAtAURL(t *testing.T) {
+	const limit = 4
+	service := newServiceWithoutRuns(t, 2, 20)
+	for _, name := range []string{"small", "large"} {
+		model := buildModelAt("a")
+		model.CallsPerEndpoint, model.Openai = limit, &pb.OpenAI{Model: name}
+		service.addColdRun(20, 1000, model)
+	}
+	service.serveCalls(10 * time.Second)
+	require.LessOrEqual(knownbug.ExpectFailure(t), service.maxOpenCount, limit, "concurrent calls")
+}
+
+func TestCompletionsWithoutUsageCountTowardMaxUsagePerSecond(t *testing.T) {
+	service, model := newServiceWithoutRuns(t, 2, 20), buildModelAt("a")
+	model.Kind, model.Openai = pb.ModelKind_MODEL_KIND_OPENAI, &pb.OpenAI{Model: "mock"}
+	model.MaxUsagePerSecond = usageMap{"tokens": 5000}
+	service.addColdRun(100, 1000, model)
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		report := &pb.CallReport{HasContent: true, LatencyMicroseconds: 100_000}
+		if start.Agent%2 == 0 {
+			report.Usage = usageMap{"tokens": 1000}
+		}
+		return 100 * time.Millisecond, report
+	}
+	service.serveCalls(10 * time.Second)
+	require.Less(knownbug.ExpectFailure(t), service.serveCalls(100*time.Second), 600, "calls of 1,000 tokens in 100 s")
+}
+
+func TestARetryKeepsItsKeyAcrossAFailover(t *testing.T) {
+	fixture := newFixture(t, 1)
+	fixture.addIsolatedAgents(1, nil)
+	fixture.reportOutcome(fixture.takeOneStart(0), pb.Outcome_OUTCOME_INVALID)
+	retry := fixture.takeOneStart(time.Minute)
+	fixture.reportOutcome(retry, pb.Outcome_OUTCOME_FAILED)
+	fixture.failOver()
+	fixture.addWorker(1, 1)
+	next := fixture.takeOneStart(time.Minute)
+	if next.KeyVariant == 0 { // A service that stores responses by key returns the invalid one without a cost.
+		fixture.reportOutcome(next, pb.Outcome_OUTCOME_INVALID)
+		next = fixture.takeOneStart(time.Minute)
+	}
+	require.Equal(knownbug.ExpectFailure(t), retry.KeyVariant, next.KeyVariant)
+}
+
+func TestTheRetryOfARefusedReplyHasANewKey(t *testing.T) {
+	fixture := newFixture(t, 1)
+	run := fixture.addIsolatedAgents(1, nil)
+	refused := fixture.takeOneStart(0)
+	fixture.reportOutcome(refused, pb.Outcome_OUTCOME_FATAL)
+	require.Empty(t, fixture.takeStarts(time.Minute))
+	run.Resume()
+	retry := fixture.takeOneStart(time.Minute)
+	require.NotEqual(knownbug.ExpectFailure(t), refused.KeyVariant, retry.KeyVariant)
+}
+
+func TestNoCallReachesAnEndpointDuringItsRetryAfter(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 16)
+	service.addColdRun(200, 1000, buildModelAt("a"))
+	service.serveCalls(10 * time.Second)
+	endTime := service.now + 45*time.Second
+	service.respond = func(Start) (time.Duration, *pb.CallReport) { return rejectCall(endTime - service.now) }
+	service.serveCalls(5 * time.Second)
+	service.serveCalls(39 * time.Second)
+	require.Zero(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_REJECTED], "calls after the first 5 s")
+}

@@ -1,0 +1,172 @@
+package dispatch
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
+	"outstep/test/fixtures/longtest"
+)
+
+func TestTheRetryAfterOfARemovedURLEnds(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 8)
+	run := service.addColdRun(10, 1, buildModelAt("a"))
+	service.serveCalls(5 * time.Second)
+	service.rejectDuring(10*time.Second, 10*time.Hour, func() bool { return true })
+	clock := run.GetLowestClock()
+	run.SetModel(buildModelAt("b"))
+	service.serveCalls(10 * time.Minute)
+	require.Greater(t, run.GetLowestClock(), clock,
+		"lowest clock after 10 minutes at a new URL")
+}
+
+// countSuccessesOfRun serves calls for duration, and returns the number that succeeded in run.
+func (service *service) countSuccessesOfRun(run *Run, duration time.Duration) int {
+	previousCount := run.savedStepCount
+	service.serveCalls(duration)
+	return int(run.savedStepCount - previousCount)
+}
+
+func TestARunKeepsItsShareBesideOneThatFailsAtTheSameURL(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 20)
+	service.injectFault(buildResponder(time.Millisecond, pb.Outcome_OUTCOME_FAILED),
+		func(start Start) bool { return start.Run == 1 })
+	service.addColdRun(200, 1000, buildModelAt("a"))
+	service.serveCalls(time.Second)
+	healthy := service.addColdRun(200, 1000, buildModelAt("a"))
+	service.serveCalls(20 * time.Second)
+	require.Greater(knownbug.ExpectFailure(t), service.countSuccessesOfRun(healthy, 40*time.Second), 10*40,
+		"calls of 1 s on 40 slots in 40 s")
+}
+
+func TestACrowdKeepsItsSlotsWhenAnotherRunBeginsToHang(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 20)
+	crowd := service.addColdRun(10, 1, buildModelAt("a"))
+	service.addColdRun(200, 1000, buildModelAt("b"))
+	healthyCount := service.countSuccessesOfRun(crowd, 50*time.Second)
+	service.injectFault(respondWithTimeout, func(start Start) bool { return start.Run == 2 })
+	require.Greater(knownbug.ExpectFailure(t), service.countSuccessesOfRun(crowd, 50*time.Second), healthyCount/2)
+}
+
+func TestTheCallsPerEndpointOfAPausedRunLimitsNoOther(t *testing.T) {
+	service, model := newServiceWithoutRuns(t, 2, 20), buildModelAt("a")
+	model.CallsPerEndpoint = 1
+	service.addColdRun(2, 1000, model).Pause()
+	service.addColdRun(40, 1000, buildModelAt("a"))
+	service.serveCalls(time.Minute)
+	require.Greater(knownbug.ExpectFailure(t), service.maxOpenCount, 1, "concurrent calls")
+}
+
+func TestTheOnlyWorkerDoesNotStaySuspended(t *testing.T) {
+	service, timeoutCount := newServiceWithoutRuns(t, 2, 1), 0
+	service.addColdRun(10, 1000, buildModelAt("a"))
+	service.serveCalls(10 * time.Second)
+	service.injectFault(respondWithTimeout, func(start Start) bool { return start.Worker == 2 && timeoutCount < 3 })
+	for range 10 * 60 {
+		service.serveCalls(time.Second)
+		if timeoutCount += service.counts[pb.Outcome_OUTCOME_FAILED]; timeoutCount == 3 {
+			break
+		}
+	}
+	require.Equal(t, 3, timeoutCount)
+	service.DrainWorker(1)
+	service.serveCalls(10 * time.Second)
+	require.Positive(t, service.serveCalls(2*defaultTimeout), "calls of the remaining worker")
+}
+
+func TestARunAdvancesWhenMostCallsAreRejectedAtRandom(t *testing.T) {
+	service, random := newServiceWithoutRuns(t, 2, 32), rand.New(rand.NewPCG(1, 1))
+	service.addColdRun(200, 1000, buildModelAt("a"))
+	isRejected := func() bool { return random.Float64() < 0.85 }
+	service.rejectDuring(90*time.Second, 0, isRejected)
+	require.Greater(knownbug.ExpectFailure(t), service.rejectDuring(time.Minute, 0, isRejected), 5.0, "steps a second")
+}
+
+func TestARunAdvancesOnAServerThatAnswersOnlyLargeBatches(t *testing.T) {
+	const batchSize = 64
+	service := newServiceWithoutRuns(t, 2, batchSize)
+	service.addColdRun(2*batchSize, 1000, buildModelAt("a"))
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if len(service.open) >= batchSize {
+			for _, id := range slices.Sorted(maps.Keys(service.open)) {
+				service.scheduleReport(id)(time.Second, &pb.CallReport{})
+			}
+		}
+		return timeOutCall(start)
+	}
+	require.Positive(knownbug.ExpectFailure(t), service.serveCalls(10*defaultTimeout), "successes in 10 timeouts")
+}
+
+func TestALastStepThatIsAlwaysRejectedPausesTheRun(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 20)
+	run := service.addColdRun(20, 1000, buildModelAt("a"))
+	run.SetLastStep(3)
+	service.injectFault(func(start Start) (time.Duration, *pb.CallReport) {
+		if start.Step == 1 {
+			return 8 * time.Second, &pb.CallReport{} // The other agents finish meanwhile.
+		}
+		return rejectCall(0)
+	}, func(start Start) bool { return start.Agent == 0 })
+	service.serveCalls(time.Hour)
+	require.EqualValues(t, 19*3+1, run.savedStepCount)
+	require.NotEmpty(t, service.Pauses, "pauses after 6 times retry_timeout")
+}
+
+func TestASpentQuotaWithALongRetryAfterPausesTheRun(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 20)
+	service.addColdRun(12, 1000, buildModelAt("a"))
+	service.serveCalls(5 * time.Second)
+	service.respond = func(Start) (time.Duration, *pb.CallReport) {
+		latency, report := rejectCall(time.Hour)
+		report.MayBeQuotaExhausted = true
+		return latency, report
+	}
+	service.serveCalls(2 * maxRateLimitDuration)
+	require.NotEmpty(knownbug.ExpectFailure(t), service.Pauses, "pauses after twice maxRateLimitDuration")
+}
+
+func TestAThrottledRunRecoversSoonAfterTheLimitEnds(t *testing.T) {
+	service := newServiceWithoutRuns(t, 4, 64)
+	service.addColdRun(1000, 1000, buildModelAt("a"))
+	var nextAdmissionTime time.Duration
+	service.rejectDuring(5*time.Minute, 0, func() bool {
+		if service.now < nextAdmissionTime {
+			return true
+		}
+		nextAdmissionTime = service.now + 100*time.Millisecond
+		return false
+	})
+	service.serveCalls(20 * time.Second)
+	require.Greater(knownbug.ExpectFailure(t), service.serveCalls(10*time.Second), 10*256/2, "calls in 10 s")
+}
+
+func TestAPredictionScanDoesNotVisitEveryLaggardOfEveryWaiter(t *testing.T) {
+	longtest.SkipIfShort(t)
+	const agentCount, laggardCount = 12_000, 3000
+	spec, _ := buildRow(agentCount, 1, &pb.Model{PredictionBudget: 0.08})
+	spec.Radius, spec.MaxSpeed = 0, agentCount // Each agent blocks all others, and sees none.
+	states := make([]world.State, agentCount)
+	for index := range states {
+		states[index] = world.State{Position: world.Position{X: int32(index)}, Public: &world.Value{}}
+	}
+	fixture := newFixture(t, agentCount)
+	startRun(fixture.Dispatcher, spec, buildBoard(spec, states))
+	fixture.saveSteps(fixture.takeStarts(time.Second)...)
+	starts := fixture.takeStarts(time.Second)
+	require.Len(t, starts, agentCount)
+	fixture.saveSteps(starts[laggardCount:]...)
+	var longest time.Duration
+	for range 3 {
+		startTime := time.Now()
+		fixture.Decide(fixture.now)
+		longest = max(longest, time.Since(startTime))
+	}
+	require.Less(knownbug.ExpectFailure(t), longest, 100*time.Millisecond, "duration of one decision")
+}

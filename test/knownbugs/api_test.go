@@ -1,0 +1,105 @@
+//go:build linux
+
+package knownbugs
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/faults/cluster"
+	"outstep/test/fixtures/knownbug"
+	"outstep/test/fixtures/longtest"
+)
+
+// startServersWithRun returns a cluster without workers, whose run "town" has the keys of overrides.
+func startServersWithRun(t *testing.T, overrides object) *testCluster {
+	c := startServers(t, cluster.Config{})
+	scenario := buildScenario(buildAgents(1, nil), 2000, object{"kind": "http", "url": cluster.ModelURL})
+	c.submitRun("town", scenario.mergeKeys(overrides))
+	return c
+}
+
+// sendRawRequest returns a connection that stays open until the test ends.
+func sendRawRequest(t *testing.T, server *cluster.Process, head string) net.Conn {
+	connection, err := net.Dial("tcp", server.GetAddress())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	_, err = fmt.Fprintf(connection, "%s\r\nHost: %s\r\n\r\n", head, server.GetAddress())
+	require.NoError(t, err)
+	return connection
+}
+
+// HTTP/1.0 cannot signal that a response was aborted.
+func TestBackupRefusesHTTP10(t *testing.T) {
+	c := startServersWithRun(t, nil)
+	statusCode := 0
+	c.WaitUntil("the backup is served or refused", func() bool {
+		connection := sendRawRequest(t, c.Servers[0], "GET /v1/runs/town/backup HTTP/1.0")
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		statusCode = response.StatusCode
+		return statusCode == http.StatusOK || statusCode == http.StatusBadRequest
+	})
+	require.Equal(t, http.StatusBadRequest, statusCode)
+}
+
+func TestMisspelledQueryParameterIsRefused(t *testing.T) {
+	c := startServersWithRun(t, nil)
+	require.NotEqual(knownbug.ExpectFailure(t), http.StatusOK, pollStatusCode(c.Servers[0], "/v1/runs/town/map?stpe=5"))
+}
+
+func TestWaitingReadsDoNotEachHoldTheRunsSettings(t *testing.T) {
+	longtest.SkipIfShort(t)
+	const readCount = 200
+	var changes []object // 0.9 MiB in all
+	for index := range 900 {
+		changes = append(changes, object{"step": index + 1, "params": generateText(1000)})
+	}
+	server := startServersWithRun(t, object{"param_changes": changes}).Servers[0]
+	limitMiB := server.GetResidentMiB() + 0.6*readCount
+	for range readCount {
+		sendRawRequest(t, server, "GET /v1/runs/town/agents/a0/steps/9?wait=1m HTTP/1.1")
+		time.Sleep(10 * time.Millisecond)
+	}
+	pollUntil(10*time.Second, func() bool { return server.GetPeakResidentMiB() > limitMiB })
+	require.LessOrEqual(knownbug.ExpectFailure(t), server.GetPeakResidentMiB(), limitMiB, "peak memory in MiB")
+}
+
+func TestUploadsThroughAFrozenServerBlockNoOther(t *testing.T) {
+	longtest.SkipIfShort(t)
+	agents := buildAgents(10, nil)
+	for _, agent := range agents {
+		agent["private"] = generateText(1_000_000)
+	}
+	c := startServersWithRun(t, object{"agents": agents})
+	backups := map[string]string{}
+	for _, runID := range []string{"first", "second", "third"} {
+		c.runCommand("submit", "town.json", "--run-id", runID)
+		backups[runID] = c.waitForBody(c.Servers[0], "/v1/runs/"+runID+"/backup")
+		c.runCommand("cancel", runID)
+		c.runCommand("delete", runID)
+	}
+	leader, followers := c.FindReplicas(0)
+	for runID, backup := range backups { // Each upload lacks its last byte.
+		head := fmt.Sprintf("PUT /v1/runs/%s/backup HTTP/1.1\r\nContent-Length: %d", runID, len(backup))
+		_, err := io.WriteString(sendRawRequest(t, followers[0], head), backup[:len(backup)-1])
+		require.NoError(t, err)
+	}
+	time.Sleep(3 * time.Second) // The follower forwards them, and would abort them after 10 s.
+	followers[0].SendSignal(syscall.SIGSTOP)
+
+	c.startCommand(c.buildCommand("submit", "town.json", "--run-id", "later", "--servers", leader.GetAddress()))
+	isSubmitted := pollUntil(20*time.Second, func() bool {
+		statusCode, _ := leader.FetchPath("/v1/runs/later")
+		return statusCode == http.StatusOK
+	})
+	require.True(knownbug.ExpectFailure(t), isSubmitted, "a submission of 10 MB has not ended after 20 s")
+}

@@ -1,0 +1,69 @@
+//go:build linux
+
+package knownbugs
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/faults/cluster"
+	"outstep/test/fixtures/knownbug"
+	"outstep/test/fixtures/longtest"
+)
+
+func TestStatusReportsAZoneThatHoldsAMajority(t *testing.T) {
+	c := startServers(t, cluster.Config{ServerCount: 5, ReplicaCount: 5, Zones: []string{"a", "a", "a", "b", "c"}})
+	c.WaitUntilSettled()
+	var result commandResult
+	isSilent := pollUntil(cluster.WaitTimeout, func() bool {
+		result = c.tryCommand("cluster", "status")
+		return result.exitCode == 0 && !strings.Contains(result.stdout+result.stderr, "zone a")
+	})
+	require.False(knownbug.ExpectFailure(t), isSilent, result.stdout)
+}
+
+func TestRunAdvancesWhileTheMajoritiesOfTwoShardsArePartitioned(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c, release := startServers(t, cluster.Config{ServerCount: 6, ShardCount: 2}), make(chan struct{})
+	c.StartWorkers(1)
+	var hasLastStep atomic.Bool
+	model := startModel(t, func(call *modelCall) any {
+		call.waitForRelease(release)
+		hasLastStep.CompareAndSwap(false, call.Step == 5)
+		return object{}
+	})
+	c.submitRun("town", buildScenario(buildAgents(8, object{"x": 0}), 5, model.buildHTTPSettings(nil)))
+	c.WaitUntil("a call has started", func() bool { return model.callCount.Load() > 0 })
+	for _, server := range c.Servers[:3] {
+		c.Partition(server, c.Servers[3:]...)
+	}
+	close(release)
+	hasAdvanced := pollUntil(10*time.Second, hasLastStep.Load)
+	c.HealNetwork()
+	c.runCommand("wait", "town")
+	require.True(knownbug.ExpectFailure(t), hasAdvanced, "step 5 was not called in 10 s of the partition")
+}
+
+func TestRunAdvancesWhenTheCoordinatorReceivesOnlySmallPackets(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c, release := startCluster(t), make(chan struct{})
+	var hasLastStep atomic.Bool
+	model := startModel(t, func(call *modelCall) any {
+		call.waitForRelease(release)
+		hasLastStep.CompareAndSwap(false, call.Step == 20)
+		return object{"output": generateText(4000)}
+	})
+	c.submitRun("town", buildScenario(buildAgents(8, object{"x": 0}), 20, model.buildHTTPSettings(nil)))
+	c.WaitUntil("a call has started", func() bool { return model.callCount.Load() > 0 })
+	leader, _ := c.FindReplicas(0)
+	leader.BlockLargePackets()
+	close(release)
+	hasAdvanced := pollUntil(20*time.Second, hasLastStep.Load)
+	c.HealNetwork()
+	c.runCommand("wait", "town")
+	require.True(knownbug.ExpectFailure(t), hasAdvanced, "step 20 was not called in 20 s of the fault")
+}

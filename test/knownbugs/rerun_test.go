@@ -1,0 +1,66 @@
+//go:build linux
+
+package knownbugs
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/knownbug"
+)
+
+func TestRerunReportsNoDifferenceBeforeAModelChange(t *testing.T) {
+	c := startCluster(t)
+	model := startModel(t, func(call *modelCall) any { return buildCompletion(`{"say":"` + call.getPrompt() + `"}`) })
+	for index, prompt := range []string{"first", "second"} {
+		settings := model.buildOpenAISettings(object{"prompt": prompt})
+		c.completeRun("town", buildScenario(buildAgents(1, nil), 2*(index+1), settings), "--allow-model-change")
+	}
+	result := c.tryCommand("verify", "town", "--rerun")
+	require.NotContains(knownbug.ExpectFailure(t), result.stdout+result.stderr, "but the model returns")
+}
+
+func TestRerunOfExpensiveStepsKeepsTheBudget(t *testing.T) {
+	const budget, lastStepTokens = 400_000, 5000
+	c := startCluster(t)
+	var spentTokens atomic.Int64
+	settings := startMeteredModel(t, func(call *modelCall) object {
+		tokens := int64(10)
+		if call.Step == 20 {
+			tokens = lastStepTokens
+			time.Sleep(200 * time.Millisecond)
+		}
+		spentTokens.Add(tokens)
+		return object{"tokens": tokens}
+	})
+	scenario := buildScenario(buildAgents(64, nil), 20, settings)
+	c.completeRun("town", scenario)
+	c.submitRun("town", scenario, "--set", fmt.Sprint("model.budget.tokens=", budget))
+	require.Less(t, spentTokens.Load(), int64(budget))
+	c.tryCommand("verify", "town", "--rerun", "--steps", "20")
+	require.LessOrEqual(knownbug.ExpectFailure(t), spentTokens.Load(), int64(budget+8*lastStepTokens), "spent tokens")
+}
+
+func TestRerunKeepsCallsPerEndpoint(t *testing.T) {
+	const agentCount, limit = 6, 2
+	c := startCluster(t)
+	var isRerun, isExceeded atomic.Bool
+	var openCount atomic.Int64
+	model := startModel(t, func(*modelCall) any {
+		if isRerun.Load() {
+			isExceeded.CompareAndSwap(false, openCount.Add(1) > limit)
+			pollUntil(3*time.Second, isExceeded.Load)
+			openCount.Add(-1)
+		}
+		return object{}
+	})
+	settings := model.buildHTTPSettings(object{"calls_per_endpoint": limit})
+	c.completeRun("town", buildScenario(buildAgents(agentCount, nil), 1, settings))
+	isRerun.Store(true)
+	c.runCommand("verify", "town", "--rerun")
+	require.False(knownbug.ExpectFailure(t), isExceeded.Load(), "the rerun exceeded calls_per_endpoint=%d", limit)
+}
