@@ -10,9 +10,13 @@ path looked healthy and the dial was repeated forever. Servers open their furthe
 open. The wait belongs to the connection, so calls with shorter deadlines benefit too. The worker reports the fault in `last_error`, and a
 result that stays unsaved for 10 to 20 s becomes the run's current failure, with its worker's name.
 
-**Rejected without being built:** requeuing a result that stays unsaved. In a crowd no later step is saved, so the coordinator cannot tell a
+The same stall follows if connections open, and then drop large packets. A worker reports this once three in a row have stopped answering
+while they carried records, which takes about 13 s. Unless most workers are affected, its steps are repeated elsewhere, and it gets no task
+for a minute. With such a firewall rule on one of four workers, a run of 600 steps completed with 619 calls.
+
+**Rejected without being built:** requeuing every result that stays unsaved. In a crowd no later step is saved, so the coordinator cannot tell a
 broken worker from a slow shard, and would pay twice for the latter.
 
-**Cost.** Until its stream ends, bulk data shares a connection with heartbeats. `WorkerMessage` has a new field.
+**Cost.** Until its stream ends, bulk data shares a connection with heartbeats. `WorkerMessage` has two new fields.
 
-**Test.** `TestConnection_UsesTheControlSocketWhileNoOtherCanBeOpened`.
+**Tests.** `TestConnection_UsesTheControlSocketWhileNoOtherCanBeOpened`, `dispatch/lost_test.go`.

@@ -114,9 +114,11 @@ type WorkerMessage struct {
 	// Small records, which the server that terminates the session forwards to their shards.
 	Saves []*SessionSave `protobuf:"bytes,6,rep,name=saves,proto3" json:"saves,omitempty"`
 	// A fault between the worker and a server, for the status of runs. Valid UTF-8 of at most 1 KiB.
-	Warning       string `protobuf:"bytes,7,opt,name=warning,proto3" json:"warning,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warning string `protobuf:"bytes,7,opt,name=warning,proto3" json:"warning,omitempty"`
+	// Several connections in a row have stopped passing data while they carried records, although their server answers.
+	CannotSendRecords bool `protobuf:"varint,8,opt,name=cannot_send_records,json=cannotSendRecords,proto3" json:"cannot_send_records,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WorkerMessage) Reset() {
@@ -196,6 +198,13 @@ func (x *WorkerMessage) GetWarning() string {
 		return x.Warning
 	}
 	return ""
+}
+
+func (x *WorkerMessage) GetCannotSendRecords() bool {
+	if x != nil {
+		return x.CannotSendRecords
+	}
+	return false
 }
 
 type SessionSave struct {
@@ -956,7 +965,7 @@ var File_outstep_v1_work_proto protoreflect.FileDescriptor
 const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/work.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xac\x02\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xdc\x02\n" +
 	"\rWorkerMessage\x12<\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x18.outstep.v1.AnnouncementR\fannouncement\x120\n" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
@@ -964,7 +973,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12,\n" +
 	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\x12-\n" +
 	"\x05saves\x18\x06 \x03(\v2\x17.outstep.v1.SessionSaveR\x05saves\x12\x18\n" +
-	"\awarning\x18\a \x01(\tR\awarning\"P\n" +
+	"\awarning\x18\a \x01(\tR\awarning\x12.\n" +
+	"\x13cannot_send_records\x18\b \x01(\bR\x11cannotSendRecords\"P\n" +
 	"\vSessionSave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.outstep.v1.SaveRequestR\arequest\"\xe9\x03\n" +

@@ -88,7 +88,15 @@ func (saver *saver) serveLink(link *routing.Link) error {
 	link.Fail(err)
 	sender.Wait()
 	unacknowledged := slices.Concat(stream.requests...)
-	saver.session.worker.updateTable(func(table *calltable.Table) { table.ResendRecords(unacknowledged) })
+	isBroken := len(unacknowledged) > 0 && stream.appliedRequestCount == 0 &&
+		link.HasFailedSocketChecks(rpc.ShardService_Save_FullMethodName)
+	saver.session.worker.updateTable(func(table *calltable.Table) {
+		table.ResendRecords(unacknowledged)
+		if isBroken {
+			saver.session.cannotSendRecords = true
+			saver.session.warning = fmt.Sprintf("its records do not reach %v, although small messages do", link)
+		}
+	})
 	return err
 }
 

@@ -52,8 +52,9 @@ type session struct {
 	savers  shardMap[*saver]
 	saves   sessionSaves
 	fetcher *fetcher
-	// warning, guarded by worker.mutex, is that of the next message.
-	warning string
+	// These, guarded by worker.mutex, are the fields of the next message.
+	warning           string
+	cannotSendRecords bool
 	// These are the fields of the latest message.
 	maxSaveDelayMicroseconds, messageIntervalMicroseconds atomic.Uint32
 
@@ -181,6 +182,7 @@ func (session *session) sendMessages(announcement *pb.Announcement) {
 			worker.performActions() // These release the records that were held for their reports.
 			message.Saves, session.saves.isTaking = session.takeSaves(table), false
 			message.Warning, session.warning = session.warning, ""
+			message.CannotSendRecords, session.cannotSendRecords = session.cannotSendRecords, false
 		})
 	}
 }

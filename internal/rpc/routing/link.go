@@ -72,6 +72,11 @@ func (link *Link) HasSocketTimeout(method string) bool {
 	return link.path.server.connection.HasSocketTimeout(method)
 }
 
+// HasFailedSocketChecks is that of the link's transport.Connection.
+func (link *Link) HasFailedSocketChecks(method string) bool {
+	return link.path.server.connection.HasFailedSocketChecks(method)
+}
+
 // LeadsShard reports whether the link's node is the shard's leader.
 func (link *Link) LeadsShard(shard int) bool {
 	leader, _ := link.router.routes.getLeader(shard)

@@ -179,6 +179,11 @@ func (connection *Connection) HasSocketTimeout(method string) bool {
 	return class < len(connection.channels) && connection.channels[class].hasTimedOut.Load()
 }
 
+// HasFailedSocketChecks reports whether CheckSocket has recently replaced the socket of method several times.
+func (connection *Connection) HasFailedSocketChecks(method string) bool {
+	return connection.GetCloseError() == nil && connection.selectChannel(method).monitor.hasFailedRepeatedly()
+}
+
 // CheckSocket replaces the TCP connection that carries method unless it answers soon. It does not block. It is for
 // a caller whose response is late although the server is up, as when a firewall has dropped one flow.
 func (connection *Connection) CheckSocket(method string) {

@@ -72,6 +72,14 @@ func (monitor *socketMonitor) startCheck() {
 	go monitor.sendPing()
 }
 
+// hasFailedRepeatedly reports whether three checks in a row have recently failed. A slow link passes the third, since
+// the peer updates the flow control window as data arrives.
+func (monitor *socketMonitor) hasFailedRepeatedly() bool {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	return monitor.failedTimeout >= 4*minCheckTimeout && time.Since(monitor.failureTime) < checkFailureExpiry
+}
+
 func (monitor *socketMonitor) endCheck() {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()

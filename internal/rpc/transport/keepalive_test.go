@@ -49,3 +49,21 @@ func TestSocketCheck_DoublesItsTimeoutUntilASlowPeerPasses(t *testing.T) {
 		require.Equal(t, minCheckTimeout, measureRead())
 	})
 }
+
+func TestSocketCheck_ReportsTheThirdFailureInARow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		monitor := &socketMonitor{sendPing: func() {}}
+		for range 3 {
+			require.False(t, monitor.hasFailedRepeatedly())
+			local, _ := net.Pipe()
+			socket := monitor.wrapSocket(local)
+			monitor.startCheck()
+			_, err := socket.Read(make([]byte, 1))
+			require.ErrorIs(t, err, io.ErrClosedPipe)
+			synctest.Wait()
+		}
+		require.True(t, monitor.hasFailedRepeatedly())
+		time.Sleep(checkFailureExpiry)
+		require.False(t, monitor.hasFailedRepeatedly())
+	})
+}

@@ -95,6 +95,9 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 	if warning := message.GetWarning(); warning != "" {
 		core.reportWarning(sender.workerID, warning)
 	}
+	if message.GetCannotSendRecords() {
+		core.dispatcher.AbandonResults(core.now, sender.workerID)
+	}
 	if number := message.GetBarrier(); number != 0 {
 		core.observeNewProgress()
 		core.acknowledgeBarriers(sender.workerID, number)

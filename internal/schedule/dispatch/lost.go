@@ -16,6 +16,9 @@ import (
 // A result that stays unsaved for a whole unsavedResultInterval is rechecked.
 const unsavedResultInterval = 10 * time.Second
 
+// A worker that cannot send records gets no task for brokenWorkerHold. It repeats that report sooner.
+const brokenWorkerHold = time.Minute
+
 // LostCall is a call that no worker will save. It keeps its lease until RequeueCall.
 type LostCall struct {
 	Run   world.RunUID
@@ -43,6 +46,32 @@ func (dispatcher *Dispatcher) RequeueCall(lost LostCall) {
 		call.run.cancelCall(call)
 		call.run.enqueueStep(call.Agent)
 	}
+}
+
+// AbandonResults gives the steps of a worker that cannot send records to others. It does nothing if most workers are
+// affected, because the shard is then the cause, and the repeated calls would not be saved either.
+func (dispatcher *Dispatcher) AbandonResults(now time.Duration, id WorkerID) {
+	broken, affectedCount := dispatcher.workers[id], 0
+	isOverdue := func(call *call) bool { return call.wasUnsavedAtScan }
+	for _, worker := range dispatcher.workers {
+		if worker == broken || worker.HoldCount > 0 || slices.ContainsFunc(worker.calls, isOverdue) {
+			affectedCount++
+		}
+	}
+	if broken == nil || 2*affectedCount > len(dispatcher.workers) {
+		return
+	}
+	for _, call := range broken.listCalls() {
+		if call.state == callSucceeded && call.kind == kindOrdinary {
+			dispatcher.statistics.LostCallCount++
+			call.run.reportLostCall(call)
+		}
+	}
+	broken.HoldCount++
+	dispatcher.timers.schedule(now+brokenWorkerHold, func() {
+		broken.HoldCount--
+		dispatcher.offerWorker(broken)
+	})
 }
 
 // recheckUnsavedResults asks the workers whether they still have them. One that does ignores the recheck.

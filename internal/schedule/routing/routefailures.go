@@ -62,7 +62,8 @@ func (table *Table) ObserveFailure(
 		stepDelay := now - startTime + min(report.GetRetryAfter().AsDuration(), MaxGlobalRetryAfter)
 		failures.minProbeTime = max(failures.minProbeTime, now+GetSuspensionAfter(stepDelay))
 	}
-	return !failures.isUnavailable && failures.count-failures.rejectionCount >= FailureThreshold
+	return len(table.routes) > 1 && !failures.isUnavailable &&
+		failures.count-failures.rejectionCount >= FailureThreshold
 }
 
 // showsUnavailable reports whether the endpoint seems to serve none of the run's calls.

@@ -13,7 +13,7 @@ type Worker struct {
 	Session any
 	// SlotCount is 0 once the session drains. BusySlotCount includes prefetched tasks, so it may be greater.
 	SlotCount, BusySlotCount int
-	// HoldCount is the number of saves that must complete before the worker gets a task.
+	// HoldCount is the number of saves and timers that must complete before the worker gets a task.
 	HoldCount         int
 	NeedsDeepPrefetch bool
 	// TakesBatches keeps the worker first in the rotation until it is full, so that its tasks share a message.

@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+func TestAReplayHasTheInputOfItsOriginalTask(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	f.openSession(1)
+	reportOutcome := func(task Task, outcome pb.Outcome) {
+		report := &pb.CallReport{CallId: uint64(task.Call), Outcome: outcome}
+		f.handleEvents(MessageReceived{1, &pb.WorkerMessage{Reports: []*pb.CallReport{report}}})
+	}
+	original := f.sent.Tasks[0]
+	expectedNeighbors := slices.Clone(original.Neighbors)
+	require.NotEmpty(t, expectedNeighbors)
+	clear(original.Neighbors) // The driver reuses the buffer.
+	reportOutcome(original, pb.Outcome_OUTCOME_SUCCEEDED)
+
+	latest := f.sent.Tasks[1]
+	for ; !latest.IsReplay; latest = f.sent.Tasks[len(f.sent.Tasks)-1] {
+		require.Less(t, f.now, 2*time.Minute)
+		reportOutcome(latest, pb.Outcome_OUTCOME_REJECTED)
+		f.advanceTime(time.Second)
+		f.sent.Tasks = slices.DeleteFunc(f.sent.Tasks, func(task Task) bool { return task.Recheck })
+	}
+	require.True(t, latest.Predicted)
+	require.Equal(t,
+		[]any{original.AgentStep, original.Generation, original.State, original.Private, expectedNeighbors},
+		[]any{latest.AgentStep, latest.Generation, latest.State, latest.Private, latest.Neighbors})
+}
