@@ -101,5 +101,5 @@ func TestUploadsThroughAFrozenServerBlockNoOther(t *testing.T) {
 		statusCode, _ := leader.FetchPath("/v1/runs/later")
 		return statusCode == http.StatusOK
 	})
-	require.True(knownbug.ExpectFailure(t), isSubmitted, "a submission of 10 MB has not ended after 20 s")
+	require.True(t, isSubmitted, "a submission of 10 MB has not ended after 20 s")
 }

@@ -129,7 +129,7 @@ func TestStepErrorThatMentionsFundsIsNoSpentQuota(t *testing.T) {
 		return object{"error": "ValueError: cannot buy bread: insufficient_funds"}
 	})
 	status := c.runUntilStop("town", buildScenario(buildAgents(1, nil), 1, model.buildHTTPSettings(nil)))
-	require.Equal(knownbug.ExpectFailure(t), "completed", status.State, status.Reason)
+	require.Equal(t, "completed", status.State, status.Reason)
 }
 
 func TestCallBudgetHoldsAcrossARestore(t *testing.T) {

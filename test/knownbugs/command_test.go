@@ -43,7 +43,7 @@ func TestSIGTERMToEveryProcessOfARunSavesTheCallsInFlight(t *testing.T) {
 	pollUntil(10*time.Second, isAbandoned.Load)
 	close(release)
 	_ = run.Wait()
-	require.Equal(knownbug.ExpectFailure(t), agentCount, w.getStatus("town").SavedSteps, "saved calls")
+	require.Equal(t, agentCount, w.getStatus("town").SavedSteps, "saved calls")
 }
 
 func TestExportOfAStoppedDirectoryEndsWhileAnotherIsBlocked(t *testing.T) {

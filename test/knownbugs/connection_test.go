@@ -33,7 +33,7 @@ func TestRefusedTLSHandshakeIsNotBilled(t *testing.T) {
 	settings := object{"kind": "http", "url": server.URL, "budget": object{"calls": 2}}
 	c.submitRun("town", buildScenario(buildAgents(2, nil), 1, settings))
 	pollUntil(cluster.WaitTimeout, func() bool { return c.getStatus("town").State != "running" })
-	require.NotContains(knownbug.ExpectFailure(t), c.getStatus("town").Reason, "the budget for calls is reached")
+	require.NotContains(t, c.getStatus("town").Reason, "the budget for calls is reached")
 }
 
 func TestConnectionTimeoutAppliesBehindAProxy(t *testing.T) {
@@ -49,7 +49,7 @@ func TestConnectionTimeoutAppliesBehindAProxy(t *testing.T) {
 	c.submitRun("town", buildScenario(buildAgents(1, nil), 1, settings))
 	c.WaitUntil("the proxy has a CONNECT request", func() bool { return connectCount.Load() > 0 })
 	time.Sleep(12 * time.Second)
-	require.NotEmpty(knownbug.ExpectFailure(t), c.getStatus("town").LastError,
+	require.NotEmpty(t, c.getStatus("town").LastError,
 		"last_error after 12 s without a connection")
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 )
 
 const secret = "sk-test-0a1b2c3d4e5f60718293"
@@ -62,7 +61,7 @@ func TestKeyInAModelURLIsNotStored(t *testing.T) {
 			if pollStatusCode(c.Servers[0], "/v1/runs/town/spec") != http.StatusNotFound {
 				spec = c.waitForBody(c.Servers[0], "/v1/runs/town/spec")
 			}
-			require.NotContains(knownbug.ExpectFailure(t), spec, secret)
+			require.NotContains(t, spec, secret)
 		})
 	}
 }

@@ -4,6 +4,7 @@ package knownbugs
 
 import (
 	"bytes"
+	"encoding/json"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -63,7 +64,7 @@ func TestAgentForgetsADestinationThatItReachedInAnIdleStep(t *testing.T) {
 	require.Equal(t, 3, c.exportRecords("town")[4].X)
 	origin := object{"run": "town", "step": 6, "edits": c.writeJSONLines("edits.jsonl", object{"id": "a0", "x": 20})}
 	c.completeRun("fork", buildFork(origin, 9, settings))
-	require.Equal(knownbug.ExpectFailure(t), 20, c.exportRecords("fork")[3].X, "x, three steps after the edit")
+	require.Equal(t, 20, c.exportRecords("fork")[3].X, "x, three steps after the edit")
 }
 
 func TestAgentWalksAtMaxSpeed(t *testing.T) {
@@ -110,7 +111,7 @@ func TestInputPrintsTheCompletionRequest(t *testing.T) {
 		return respondSilently(call)
 	})
 	c.completeRun("town", buildScenario(buildAgents(1, nil), 1, model.buildOpenAISettings(nil)))
-	require.JSONEq(knownbug.ExpectFailure(t), body.Load().(string), c.runCommand("input", "town", "a0", "1"))
+	require.JSONEq(t, body.Load().(string), c.runCommand("input", "town", "a0", "1"))
 }
 
 func TestTemplateCheckContinuesAfterAnIndexThatItsSampleLacks(t *testing.T) {
@@ -131,4 +132,26 @@ func TestSilentNeighborsDoNotWakeEachOther(t *testing.T) {
 	agents := buildAgents(2, object{"x": 0, "public": object{"job": "smith"}})
 	c.completeRun("town", buildScenario(agents, 10, model.buildOpenAISettings(object{"max_idle_steps": 20})))
 	require.EqualValues(t, len(agents), model.callCount.Load(), "calls")
+}
+
+func TestTemplateSendsNoFalsePrompt(t *testing.T) {
+	for name, testCase := range map[string]struct{ template, falsePrompt string }{
+		"IndexOfText":    {"{{index .Agent.Private.friends 0}}", "91"},
+		"IDEqualsNumber": {"{{eq .Agent.ID .Agent.Private.owner}}", "false"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			var prompt atomic.Value
+			model := startModel(t, func(call *modelCall) any {
+				prompt.Store(call.getPrompt())
+				return respondSilently(call)
+			})
+			agents := buildAgents(1, object{"id": "7", "private": json.RawMessage(`{"friends":"[1,2]","owner":7.0}`)})
+			scenario := buildScenario(agents, 1, model.buildOpenAISettings(object{"prompt": testCase.template}))
+			if c.tryCommand("submit", c.writeScenario("town", scenario)).exitCode != exitBadInput {
+				c.waitForStop("town")
+			}
+			require.NotEqual(t, testCase.falsePrompt, prompt.Load())
+		})
+	}
 }

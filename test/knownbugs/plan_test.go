@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"outstep/test/fixtures/knownbug"
 )
 
 type plan struct {
@@ -69,7 +67,7 @@ func TestPlanDoesNotPriceOtherAgentsByThePilots(t *testing.T) {
 	settings := startMeteredModel(t, func(call *modelCall) object { return object{"tokens": call.Agent.Private} })
 	c.completeRun("pilot", buildScenario(buildAgents(4, object{"private": 10}), 20, settings))
 	plan := c.tryPlan(buildScenario(buildAgents(4, object{"private": 300}), 100, settings))
-	requireRefusalOrTokens(knownbug.ExpectFailure(t), plan, 4*100*300)
+	requireRefusalOrTokens(t, plan, 4*100*300)
 }
 
 func TestPlanPricesALateForkByLateSteps(t *testing.T) {
@@ -77,7 +75,7 @@ func TestPlanPricesALateForkByLateSteps(t *testing.T) {
 	settings := startMeteredModel(t, func(call *modelCall) object { return object{"tokens": call.Step} })
 	c.completeRun("pilot", buildScenario(buildAgents(4, nil), 100, settings))
 	plan := c.tryPlan(buildFork(object{"run": "pilot", "step": 100}, 120, settings))
-	requireRefusalOrTokens(knownbug.ExpectFailure(t), plan, 4*20*110.5)
+	requireRefusalOrTokens(t, plan, 4*20*110.5)
 }
 
 func TestPlanIgnoresTheStepsOfAReplacedModel(t *testing.T) {
@@ -90,7 +88,7 @@ func TestPlanIgnoresTheStepsOfAReplacedModel(t *testing.T) {
 		c.completeRun("pilot", scenario, "--allow-model-change")
 	}
 	plan := c.tryPlan(scenario.mergeKeys(object{"steps": 30}))
-	requireRefusalOrTokens(knownbug.ExpectFailure(t), plan, 4*30*1000)
+	requireRefusalOrTokens(t, plan, 4*30*1000)
 }
 
 func TestPlanCachesNoMoreTokensThanThePromptsHave(t *testing.T) {
@@ -99,7 +97,7 @@ func TestPlanCachesNoMoreTokensThanThePromptsHave(t *testing.T) {
 		return object{"prompt_tokens": 1000, "cached_tokens": min(900, 400+10*call.Step)}
 	})
 	plan := c.planFromPilot(buildScenario(buildAgents(4, nil), 300, settings), 50)
-	require.LessOrEqual(knownbug.ExpectFailure(t), plan.getTotal("cached_tokens"), plan.getTotal("prompt_tokens"))
+	require.LessOrEqual(t, plan.getTotal("cached_tokens"), plan.getTotal("prompt_tokens"))
 }
 
 func TestPlanChargesOutputTokensOnce(t *testing.T) {
@@ -109,7 +107,7 @@ func TestPlanChargesOutputTokensOnce(t *testing.T) {
 	})
 	plan := c.planFromPilot(buildScenario(buildAgents(4, nil), 10, settings), 10,
 		"--price=total_tokens=1/1k", "--price=output_tokens=1/1k")
-	require.InDelta(knownbug.ExpectFailure(t), 40, plan.Forecasts[0].Cost.Total, 1, "cost of 40,000 tokens")
+	require.InDelta(t, 40, plan.Forecasts[0].Cost.Total, 1, "cost of 40,000 tokens")
 }
 
 func TestPlanCountsTheInitialRecordsOnce(t *testing.T) {
@@ -117,5 +115,5 @@ func TestPlanCountsTheInitialRecordsOnce(t *testing.T) {
 	c := startCluster(t)
 	agents := buildAgents(1, object{"private": generateText(privateBytes)})
 	plan := c.planFromPilot(buildScenario(agents, 500, startModel(t, respondRandomly).buildHTTPSettings(nil)), 10)
-	require.Less(knownbug.ExpectFailure(t), plan.StoredBytes, 10.0*privateBytes, "stored_bytes")
+	require.Less(t, plan.StoredBytes, 10.0*privateBytes, "stored_bytes")
 }

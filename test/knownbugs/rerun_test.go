@@ -21,7 +21,7 @@ func TestRerunReportsNoDifferenceBeforeAModelChange(t *testing.T) {
 		c.completeRun("town", buildScenario(buildAgents(1, nil), 2*(index+1), settings), "--allow-model-change")
 	}
 	result := c.tryCommand("verify", "town", "--rerun")
-	require.NotContains(knownbug.ExpectFailure(t), result.stdout+result.stderr, "but the model returns")
+	require.NotContains(t, result.stdout+result.stderr, "but the model returns")
 }
 
 func TestRerunOfExpensiveStepsKeepsTheBudget(t *testing.T) {

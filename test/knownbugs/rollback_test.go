@@ -154,6 +154,6 @@ func TestReuseCopiesNoOtherModelsResponsesAfterARollbackOfShardZero(t *testing.T
 	c.runCommand("wait", "town")
 
 	c.completeRun("fork", scenario.mergeKeys(object{"from": object{"run": "town", "step": 0, "reuse": true}}))
-	require.Zero(knownbug.ExpectFailure(t), strings.Count(c.runCommand("export", "fork"), `"output":"new"`),
+	require.Zero(t, strings.Count(c.runCommand("export", "fork"), `"output":"new"`),
 		"responses of model.version new in a fork of model.version old")
 }

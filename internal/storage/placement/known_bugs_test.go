@@ -49,3 +49,10 @@ func TestPlanner_RemovesAServerDespiteABrokenLinkToAnother(t *testing.T) {
 	c.advanceTime(5 * time.Minute)
 	require.Equal(knownbug.ExpectFailure(t), pb.ServerState_SERVER_STATE_REMOVED, findServer(c.stored, 4).GetState())
 }
+
+func TestPlanner_HealsAroundAServerThatNoOtherReaches(t *testing.T) {
+	c := startCluster(t, 4, 1, 3)
+	c.isCut = func(_, to uint64) bool { return to == 3 }
+	c.advanceTime(10 * testHealingDelay)
+	require.Equal(knownbug.ExpectFailure(t), []uint64{1, 2, 4}, c.groups[0].voters)
+}
