@@ -48,6 +48,9 @@ func newInputError(format string, arguments ...any) error {
 
 // Main executes a command line in this process and returns its exit status.
 func Main(arguments []string) int {
+	if localcluster.HoldServersForReaders() {
+		return exitSuccess
+	}
 	localcluster.ExitWithParent()
 	return execute(watchSignals(), arguments, os.Stdout, os.Stderr)
 }

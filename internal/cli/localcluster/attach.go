@@ -102,9 +102,9 @@ func readLockedFile(path string) (string, bool) {
 
 // Close releases the servers, and stops them if Attach started them. See Cluster.Stop for ctx.
 func (attachment *Attachment) Close(ctx context.Context) {
-	if attachment.Cluster != nil {
-		attachment.Cluster.Stop(ctx)
-	} else {
+	if attachment.Cluster == nil {
 		attachment.readersLock.Close()
+	} else if !attachment.Cluster.handOverToReaders(ctx) {
+		attachment.Cluster.Stop(ctx)
 	}
 }
