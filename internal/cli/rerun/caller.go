@@ -8,10 +8,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	mathrand "math/rand/v2"
 	"sync/atomic"
 
 	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/semaphore"
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/pb"
@@ -34,19 +36,23 @@ type Caller struct {
 	hasFreeResponses bool
 	// urlIndexes has the URL of each agent index modulo its length. A failure moves those agents to the next URL.
 	urlIndexes []atomic.Int32
+	// urlSlots enforces calls_per_endpoint for each URL.
+	urlSlots []*semaphore.Weighted
 }
 
 // NewCaller returns a caller that spends at most reservation, and obeys the rate limits in settings.
 func NewCaller(caller *model.Caller, ids world.AgentIDs, settings *pb.Model, reservation *pb.Reservation) *Caller {
 	urlIndexes := make([]atomic.Int32, max(len(settings.GetUrls()), 1))
+	urlSlots := make([]*semaphore.Weighted, len(urlIndexes))
 	for index := range urlIndexes {
+		urlSlots[index] = semaphore.NewWeighted(int64(cmp.Or(settings.GetCallsPerEndpoint(), math.MaxInt32)))
 		urlIndexes[index].Store(int32(index))
 	}
 	return &Caller{
 		caller: caller, ids: ids, uid: world.RunUID(mathrand.Uint64()), meter: newMeter(reservation),
 		pacer:            newPacer(settings),
 		hasFreeResponses: settings.GetKind() != pb.ModelKind_MODEL_KIND_OPENAI,
-		urlIndexes:       urlIndexes,
+		urlIndexes:       urlIndexes, urlSlots: urlSlots,
 	}
 }
 
@@ -101,6 +107,11 @@ func (rerun *Caller) CallModel(
 }
 
 func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (model.Result, error) {
+	slots := rerun.urlSlots[attempt.URLIndex%len(rerun.urlSlots)]
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return model.Result{}, err
+	}
+	defer slots.Release(1)
 	if err := rerun.meter.startCall(); err != nil {
 		return model.Result{}, err
 	}

@@ -119,6 +119,8 @@ func TestTheTimeoutsOfOneAgentLeaveTheWindowOpen(t *testing.T) {
 	for service.runs[0].GetLowestClock() < 5 {
 		service.serveCalls(100 * time.Millisecond)
 	}
+	service.serveCalls(100 * time.Millisecond)
+	require.Equal(t, 40, service.maxOpenCount)
 	require.Greater(t, service.serveCalls(30*time.Second), 40*19, "a step takes at most 1.5 s")
 }
 

@@ -40,3 +40,21 @@ func TestInstantResponsesAmongSlowOnesCauseNoTimeout(t *testing.T) {
 	assert.Greater(t, service.serveCalls(20*time.Minute), 3500)
 	assert.Zero(t, service.counts[pb.Outcome_OUTCOME_FAILED])
 }
+
+func TestInstantStepsOfALargeTownDoNotOpenTheWindowForSlowOnes(t *testing.T) {
+	const agentCount = 4000
+	for _, latency := range []time.Duration{time.Millisecond, 10 * time.Millisecond} {
+		service := newServiceWithoutRuns(t, 4, 500)
+		service.addColdRun(agentCount, 250, buildModelAt("a"))
+		respondSlowly, callCount := service.respondInOrder(func() time.Duration { return 400 * time.Millisecond }), 0
+		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+			callCount++
+			if callCount <= 5*agentCount {
+				return latency, &pb.CallReport{}
+			}
+			return respondSlowly(start)
+		}
+		assert.Greater(t, service.serveCalls(240*time.Second), 5*agentCount+550, latency)
+		assert.Zero(t, service.counts[pb.Outcome_OUTCOME_FAILED], latency)
+	}
+}

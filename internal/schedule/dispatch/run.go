@@ -18,6 +18,8 @@ import (
 // Run is the scheduling state of one run. It starts calls once it is loaded and
 // started, while it is not paused.
 type Run struct {
+	// finalStep is that of the spec, whereas a pause step lowers lastStep.
+	finalStep           world.Step
 	dispatcher          *Dispatcher
 	uid                 world.RunUID
 	model               *pb.Model
@@ -83,7 +85,8 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	run := &Run{
 		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()), agentCount: spec.GetAgentCount(),
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
-		retries: newRetryTable(), disconnectedCalls: map[*call]struct{}{},
+		finalStep: world.Step(spec.GetSteps()),
+		retries:   newRetryTable(), disconnectedCalls: map[*call]struct{}{},
 		maxSlotCount:    math.MaxInt,
 		routes:          dispatcher.cluster.AddTable(),
 		ledger:          budget.NewLedger(entry),
@@ -153,6 +156,7 @@ func (run *Run) getRemainingStepCount() int64 {
 
 // SetModel replaces the run's limits, timeouts and budgets.
 func (run *Run) SetModel(model *pb.Model) {
+	run.speculation.applyBudgets(run.model, model)
 	run.model = model
 	run.timeout = cmp.Or(model.GetTimeout().AsDuration(), defaultTimeout)
 	routeVersion := run.routes.GetVersion()

@@ -75,6 +75,23 @@ func newSpeculation(run *Run) speculation {
 	return speculation{run: run, speculators: []speculator{&hedger{run: run}, &predictor{run: run}}}
 }
 
+// applyBudgets leaves each speculator at most the credit that it would have earned under the budget of next.
+func (speculation *speculation) applyBudgets(previous, next *pb.Model) {
+	scaleCredit := func(credit *float64, previousBudget, nextBudget float64) {
+		if nextBudget < previousBudget {
+			*credit *= nextBudget / previousBudget
+		}
+	}
+	for _, speculator := range speculation.speculators {
+		switch speculator := speculator.(type) {
+		case *hedger:
+			scaleCredit(&speculator.credit, previous.GetHedgeBudget(), next.GetHedgeBudget())
+		case *predictor:
+			scaleCredit(&speculator.credit, previous.GetPredictionBudget(), next.GetPredictionBudget())
+		}
+	}
+}
+
 func (call *call) isSpeculating() bool { return call.kind.isSpeculative() && call.state.isAttached() }
 
 func (speculation *speculation) observeStep(agent world.AgentIndex, state world.State) {

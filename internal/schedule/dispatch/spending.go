@@ -91,7 +91,8 @@ func (run *Run) enforceBudgets() {
 // hasBudgetSurplus reports whether the budgets cover one call besides those of the remaining steps.
 // A step in flight is charged twice, since several of the calls in flight may belong to one step.
 func (run *Run) hasBudgetSurplus() bool {
-	return run.ledger.CoversCalls(run.estimateCallShare()*float64(run.getRemainingStepCount()) + 1)
+	stepCount := run.getRemainingStepCount() + int64(max(0, run.finalStep-run.lastStep))*int64(len(run.agents))
+	return run.ledger.CoversCalls(run.estimateCallShare()*float64(stepCount) + 1)
 }
 
 // estimateLastAffordableStep returns the step that all agents can reach within the budgets.

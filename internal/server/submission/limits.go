@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,39 +15,52 @@ import (
 
 // The scenario keys of the settings that bound spending.
 const (
-	rateKey            = "model.max_calls_per_second"
-	concurrencyKey     = "model.max_concurrent_calls"
-	budgetKey          = "model.budget"
-	budgetKeyPrefix    = budgetKey + "."
-	usageRateKey       = "model.max_usage_per_second"
-	usageRateKeyPrefix = usageRateKey + "."
+	rateKey        = "model.max_calls_per_second"
+	concurrencyKey = "model.max_concurrent_calls"
+	endpointKey    = "model.calls_per_endpoint"
 )
+
+// listUsageLimits returns the fields of model that have a limit for each usage name, by scenario key.
+func listUsageLimits(model *pb.Model) map[string]*map[string]float64 {
+	return map[string]*map[string]float64{
+		"model.budget": &model.Budget, "model.max_usage_per_second": &model.MaxUsagePerSecond,
+		"model.max_usage_per_call": &model.MaxUsagePerCall,
+	}
+}
 
 // listLimits returns the limits that model sets, by scenario key.
 func listLimits(model *pb.Model) map[string]float64 {
 	limits := map[string]float64{
 		rateKey: model.GetMaxCallsPerSecond(), concurrencyKey: float64(model.GetMaxConcurrentCalls()),
+		endpointKey: float64(model.GetCallsPerEndpoint()),
 	}
-	for name, limit := range model.GetBudget() {
-		limits[budgetKeyPrefix+name] = limit
-	}
-	for name, limit := range model.GetMaxUsagePerSecond() {
-		limits[usageRateKeyPrefix+name] = limit
+	for section, field := range listUsageLimits(cmp.Or(model, &pb.Model{})) {
+		for name, limit := range *field {
+			limits[section+"."+name] = limit
+		}
 	}
 	maps.DeleteFunc(limits, func(_ string, limit float64) bool { return limit == 0 })
 	return limits
 }
 
+// splitLimitKey returns key and "" unless key ends with a usage name.
+func splitLimitKey(key string) (section, name string) {
+	section, name, _ = strings.Cut(strings.TrimPrefix(key, "model."), ".")
+	return "model." + section, name
+}
+
 func setLimit(model *pb.Model, key string, limit float64) {
-	switch name, isUsageRate := strings.CutPrefix(key, usageRateKeyPrefix); {
-	case key == rateKey:
+	switch section, name := splitLimitKey(key); section {
+	case rateKey:
 		model.MaxCallsPerSecond = limit
-	case key == concurrencyKey:
+	case concurrencyKey:
 		model.MaxConcurrentCalls = int32(limit)
-	case isUsageRate:
-		proto.Merge(model, &pb.Model{MaxUsagePerSecond: map[string]float64{name: limit}})
+	case endpointKey:
+		model.CallsPerEndpoint = int32(limit)
 	default:
-		proto.Merge(model, &pb.Model{Budget: map[string]float64{strings.TrimPrefix(key, budgetKeyPrefix): limit}})
+		added := &pb.Model{}
+		*listUsageLimits(added)[section] = map[string]float64{name: limit}
+		proto.Merge(model, added)
 	}
 }
 
@@ -58,19 +72,18 @@ func reconcileLimits(run *pb.Run, submitted *pb.Model, explicitKeys []string) (r
 	var keepFlags, removeFlags string
 	for _, key := range slices.Sorted(maps.Keys(savedLimits)) {
 		before, after := savedLimits[key], submittedLimits[key]
-		isBudget, isUsageRate := strings.HasPrefix(key, budgetKeyPrefix), strings.HasPrefix(key, usageRateKeyPrefix)
+		section, _ := splitLimitKey(key)
 		switch {
 		case after > before:
 			relaxed = append(relaxed, key+" is raised from "+formatAmount(before)+" to "+formatAmount(after))
 		case after > 0:
-		case slices.Contains(explicitKeys, key), isBudget && slices.Contains(explicitKeys, budgetKey),
-			isUsageRate && slices.Contains(explicitKeys, usageRateKey):
+		case slices.Contains(explicitKeys, key), slices.Contains(explicitKeys, section):
 			relaxed = append(relaxed, key+" is removed; it was "+formatAmount(before))
 		case !run.IsActive():
 			setLimit(submitted, key, before)
 		default:
 			noLimit := "0"
-			if isBudget || isUsageRate {
+			if section != key {
 				noLimit = "null"
 			}
 			keepFlags += " --set " + key + "=" + formatAmount(before)
