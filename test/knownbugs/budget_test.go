@@ -107,7 +107,7 @@ func TestResubmissionKeepsLimitsThatItDoesNotName(t *testing.T) {
 		"--set", "model.max_usage_per_call.tokens=5", "--set", "model.calls_per_endpoint=2")
 	expected := getLimits()
 	c.tryCommand("submit", "town.json", "--set", "model.budget.tokens=500")
-	require.Equal(knownbug.ExpectFailure(t), expected, getLimits())
+	require.Equal(t, expected, getLimits())
 }
 
 func TestEveryUsageNameIsTotaledOrRefused(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -69,5 +68,5 @@ func TestExportOfAStoppedDirectoryEndsWhileAnotherIsBlocked(t *testing.T) {
 	_, readError := outputs[0].Read(make([]byte, 1))
 	_, err = io.Copy(io.Discard, outputs[1])
 	require.NoError(t, err)
-	require.ErrorIs(knownbug.ExpectFailure(t), readError, io.EOF, "read after the last record of the first export")
+	require.ErrorIs(t, readError, io.EOF, "read after the last record of the first export")
 }

@@ -62,5 +62,5 @@ func TestRerunKeepsCallsPerEndpoint(t *testing.T) {
 	c.completeRun("town", buildScenario(buildAgents(agentCount, nil), 1, settings))
 	isRerun.Store(true)
 	c.runCommand("verify", "town", "--rerun")
-	require.False(knownbug.ExpectFailure(t), isExceeded.Load(), "the rerun exceeded calls_per_endpoint=%d", limit)
+	require.False(t, isExceeded.Load(), "the rerun exceeded calls_per_endpoint=%d", limit)
 }

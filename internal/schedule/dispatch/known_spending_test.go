@@ -68,21 +68,21 @@ func TestLoweringTheHedgeBudgetTakesEffectAtOnce(t *testing.T) {
 	fixture := newFixture(t, 10)
 	run, _ := fixture.addStraggler(&pb.Model{HedgeBudget: 1})
 	run.SetModel(&pb.Model{HedgeBudget: 0.001})
-	require.Empty(knownbug.ExpectFailure(t), fixture.takeStarts(time.Minute), "hedges after 41 steps")
+	require.Empty(t, fixture.takeStarts(time.Minute), "hedges after 41 steps")
 }
 
 func TestLoweringThePredictionBudgetTakesEffectAtOnce(t *testing.T) {
 	fixture := newFixture(t, 10)
 	run, _ := fixture.addStraggler(&pb.Model{PredictionBudget: 1})
 	run.SetModel(&pb.Model{PredictionBudget: 0.001})
-	require.Empty(knownbug.ExpectFailure(t), fixture.takeStarts(time.Minute), "predictions after 41 steps")
+	require.Empty(t, fixture.takeStarts(time.Minute), "predictions after 41 steps")
 }
 
 func TestHedgesLeaveTheBudgetOfStepsAfterAPauseStep(t *testing.T) {
 	fixture := newFixture(t, 5)
 	run, _ := fixture.addStraggler(&pb.Model{HedgeBudget: 1, Budget: usageMap{pb.CallsUsage: 2000}})
 	run.SetLastStep(100)
-	require.Empty(knownbug.ExpectFailure(t), fixture.takeStarts(time.Minute), "hedges in a run of 2,000 calls")
+	require.Empty(t, fixture.takeStarts(time.Minute), "hedges in a run of 2,000 calls")
 }
 
 func TestASlowRunCancelsNoHealthyCallOfAFastOne(t *testing.T) {
