@@ -31,6 +31,9 @@ func (flags *securityFlags) register(command *cobra.Command) {
 }
 
 func (flags *securityFlags) loadSecurity() (transport.Security, error) {
+	if err := flags.security.LoadCAFile(); err != nil {
+		return flags.security, err
+	}
 	security := flags.security
 	security.Token = strings.TrimSpace(os.Getenv(tokenVariable))
 	if flags.tokenFile == "" {

@@ -23,6 +23,7 @@ type Security struct {
 	// CAFile holds the PEM certificates that verify servers. Outgoing connections use TLS
 	// if CAFile or CertFile is set; with only CertFile, the system's roots apply.
 	CAFile string
+	roots  *x509.CertPool
 	// AllowPlaintext permits unencrypted connections that carry Token off loopback.
 	AllowPlaintext bool
 	// RequireServerToken makes a server without a token refuse this client's gRPC requests, which it would
@@ -92,18 +93,27 @@ func (security Security) GetClientTLS(address string) (*tls.Config, error) {
 		}
 		return nil, nil
 	}
-	config := &tls.Config{}
-	if security.CAFile != "" {
-		certificates, err := os.ReadFile(security.CAFile)
-		if err != nil {
-			return nil, newConfigError("--tls-ca: %w", err)
-		}
-		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, newConfigError("--tls-ca: %s holds no PEM certificate", security.CAFile)
-		}
+	if err := security.LoadCAFile(); err != nil {
+		return nil, err
 	}
-	return config, nil
+	return &tls.Config{RootCAs: security.roots}, nil
+}
+
+// LoadCAFile reads CAFile unless it has been read, so that no later connection depends on the file.
+func (security *Security) LoadCAFile() error {
+	if security.CAFile == "" || security.roots != nil {
+		return nil
+	}
+	certificates, err := os.ReadFile(security.CAFile)
+	if err != nil {
+		return newConfigError("--tls-ca: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(certificates) {
+		return newConfigError("--tls-ca: %s holds no PEM certificate", security.CAFile)
+	}
+	security.roots = roots
+	return nil
 }
 
 // getServerTLS returns the configuration for listening on address, or nil for plaintext.
