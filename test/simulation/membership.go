@@ -155,11 +155,11 @@ func (s *Simulation) recoverLostMajority() {
 	if h == nil || !h.isRunning() || s.haveAllShardsLeaders() {
 		return
 	}
+	knownIDs := h.core.ListUnmappedIDs()
 	for _, listed := range h.core.GetMap().GetServers() {
-		if s.isGone(listed.Id) {
-			request.LostIds = append(request.LostIds, listed.Id)
-		}
+		knownIDs = append(knownIDs, listed.Id)
 	}
+	request.LostIds = slices.DeleteFunc(knownIDs, func(id uint64) bool { return !s.isGone(id) })
 	if len(request.LostIds) == 0 || s.haveIntactVoters(hasQuorum) {
 		return
 	}

@@ -35,6 +35,7 @@ var membershipFaults = slices.Concat(
 	changeFaults, foundingFaults,
 	[]fault{
 		{"stale map", (*Simulation).delayMap},
+		{"stale servers alone", (*Simulation).startStaleServersAlone},
 		// These are listed a second time, so that more seeds have them.
 		{"crash", (*Simulation).crashOne},
 		{"crash of all servers", (*Simulation).crashAll},

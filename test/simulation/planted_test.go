@@ -208,8 +208,8 @@ var plantedCoreBugs = []plantedBug{
 		" || slices.Contains(route.Replicas, id)", "", "early removal",
 	},
 	{
-		"membership: founding without a silent holder", "storage/placement/assignment.go",
-		"report == nil && isMoving", "false && isMoving", "lost entry",
+		"membership: founding without a silent holder", "storage/placement/holders.go",
+		"report != nil && !hasReplica", "!hasReplica", "lost entry",
 	},
 	{
 		"membership: founders ignore the older cluster", "storage/placement/identity.go",

@@ -3,6 +3,7 @@ package health
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"outstep/internal/pb"
@@ -48,6 +49,7 @@ func AssessCluster(view *pb.ClusterHealth, table *pb.Routing, scrubs ScrubStates
 	for _, problem := range view.GetCapacityProblems() {
 		addProblem(health, "%s", problem)
 	}
+	addWaitProblems(health, view)
 	for index, placement := range clusterMap.GetShards() {
 		shard := assessShard(index, placement, table.GetShards()[index], observations, scrubs)
 		for _, corrupt := range shard.CorruptReplicas {
@@ -70,6 +72,20 @@ func AssessCluster(view *pb.ClusterHealth, table *pb.Routing, scrubs ScrubStates
 
 func addProblem(health *api.ClusterHealth, format string, arguments ...any) {
 	health.Status, health.Problems = api.HealthDegraded, append(health.Problems, fmt.Sprintf(format, arguments...))
+}
+
+// addWaitProblems reports each reason once, with all shards that wait for it.
+func addWaitProblems(health *api.ClusterHealth, view *pb.ClusterHealth) {
+	shardsByReason := map[string][]int32{}
+	for _, server := range view.GetServers() {
+		for shard, reason := range server.GetReport().GetWaitReasons() {
+			shardsByReason[reason] = append(shardsByReason[reason], shard)
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(shardsByReason)) {
+		slices.Sort(shardsByReason[reason])
+		addProblem(health, "shards %v: %s", slices.Compact(shardsByReason[reason]), reason)
+	}
 }
 
 // addShardProblem reports the shards, if any, that have the given reduced tolerance.
@@ -131,7 +147,9 @@ func assessShard(
 	for _, id := range shard.Voters {
 		if observed := observations[id]; observed.GetIsUp() {
 			upCount++
-			if observed.GetReport().GetIsReady() && isIntact(shard, id) {
+			// A server is ready whatever the state of a replica that is moving in or out.
+			isReplicaReady := !slices.Contains(observed.GetReport().GetUnreadyShards(), int32(index))
+			if observed.GetReport().GetIsReady() && isReplicaReady && isIntact(shard, id) {
 				readyCount++
 			}
 		}

@@ -73,3 +73,28 @@ func TestARemovedServerHasNoReplicaButStillLowersTheTolerance(t *testing.T) {
 	require.Equal(t, []string{"no room", "shards that survive no further failure: 1 of 1"}, health.Problems)
 	require.Equal(t, []uint64{1, 2, 3}, ids, "the map is shared")
 }
+
+// assessMovingShard assesses a shard that is moving from server 3 to server 4.
+func assessMovingShard(outgoing *pb.ServerReport) *api.ClusterHealth {
+	voters := []uint64{1, 2, 3}
+	view := &pb.ClusterHealth{Map: &pb.ClusterMap{
+		ReplicaCount: 3, Shards: []*pb.ShardPlacement{{NodeIds: []uint64{1, 2, 4}, PreviousNodeIds: voters}},
+	}}
+	for id := uint64(1); id <= 4; id++ {
+		view.Map.Servers = append(view.Map.Servers, &pb.Server{Id: id})
+		report := &pb.ServerReport{IsReady: true}
+		view.Servers = append(view.Servers, &pb.ServerHealth{Id: id, IsUp: true, Report: report})
+	}
+	view.Servers[2].Report = outgoing
+	return AssessCluster(view, &pb.Routing{Shards: []*pb.ShardRoute{{Leader: 1, Voters: voters}}}, nil)
+}
+
+func TestAnOutgoingVoterCountsOnlyIfItsReplicaIsReady(t *testing.T) {
+	require.Equal(t, 1, assessMovingShard(&pb.ServerReport{IsReady: true}).ToleratedFailures)
+	require.Zero(t, assessMovingShard(&pb.ServerReport{IsReady: true, UnreadyShards: []int32{0}}).ToleratedFailures)
+}
+
+func TestTheReasonOfAWaitIsAProblem(t *testing.T) {
+	health := assessMovingShard(&pb.ServerReport{WaitReasons: map[int32]string{0: "start 5", 1: "start 5"}})
+	require.Contains(t, health.Problems, "shards [0 1]: start 5")
+}

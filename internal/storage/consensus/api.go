@@ -75,6 +75,8 @@ type Placement struct {
 	AbandonedNodes []uint64
 	// PossibleHolders may have a replica, so founding an epoch waits for them. With Nodes they include every voter.
 	PossibleHolders []uint64
+	// IsFoundingDelayed holds until running holders of which the server has never heard have had time to reach it.
+	IsFoundingDelayed bool
 }
 
 func (p Placement) isKnown() bool {
@@ -160,6 +162,8 @@ type Role struct {
 	IsRemoved bool
 	// IsSuperseded implies IsRemoved. The driver keeps the data aside, and starts an empty replica instead.
 	IsSuperseded bool
+	// WaitReason, unless empty, tells an operator which data keeps the shard from continuing, and what to do.
+	WaitReason string
 }
 
 // Membership describes the newest committed configuration that a replica knows. Its lists are ascending, immutable

@@ -255,6 +255,7 @@ func (c *Core) GetStatus() Status {
 		IsShrinking:    c.reconfigurer.isShrinking(),
 		IsRemoved:      c.isRemoved,
 		IsSuperseded:   c.isSuperseded,
+		WaitReason:     c.founding.waitReason,
 	}}
 }
 

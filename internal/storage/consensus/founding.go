@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,7 +43,7 @@ const logIntervalTicks = 5 * ticksPerSecond
 // What remains is a group that has moved on, unknown to a stale replica whose former peers answer with empty disks.
 // Therefore all participants must agree on the desired nodes, which include a majority of the actual voters.
 // That majority can be one lost disk and voters that lag, none of which knows the voter with the last entries. Hence
-// the possible holders, which come from outside the shard.
+// the possible holders, which come from outside the shard. They also cover participants that agree on an outdated map.
 type founding struct {
 	self       *localReplica
 	sessions   *sessionTable
@@ -51,6 +53,8 @@ type founding struct {
 	founder, proposedEpochID, acceptedEpochID uint64
 	// Before earliestTick, a live peer's status may date from before the last leader's election.
 	earliestTick int
+	// waitReason is Role.WaitReason as of the latest chooseStep.
+	waitReason string
 }
 
 type foundingStep int
@@ -83,6 +87,7 @@ func (f *founding) chooseStep() (step foundingStep, epochID uint64) {
 	} else {
 		f.sessions.requireNodes(slices.Concat(f.memberView.listRequiredNodes(), f.self.placement.PossibleHolders))
 	}
+	f.waitReason = f.describeWait()
 	if founder := f.chooseFounder(); founder != f.founder {
 		f.founder = founder
 		f.sessions.announceStatus()
@@ -142,7 +147,7 @@ func (f *founding) isElectable() bool {
 // chooseFounder returns 0 unless the conditions of step 1 hold.
 func (f *founding) chooseFounder() uint64 {
 	self, placement := f.self, f.self.placement
-	if self.leader != raft.None || self.tick < f.earliestTick || !placement.isKnown() ||
+	if self.leader != raft.None || self.tick < f.earliestTick || !placement.isKnown() || placement.IsFoundingDelayed ||
 		len(f.listMissingNodes()) > 0 || f.isElectable() {
 		return 0
 	}
@@ -201,16 +206,33 @@ func (f *founding) makeEntry(epochID uint64) (*raftpb.Entry, error) {
 	return entry, err
 }
 
-// logWaitReason periodically explains why a replica without a Raft group cannot proceed.
-func (f *founding) logWaitReason() {
-	self := f.self
-	if self.tick%logIntervalTicks != 0 || self.leader != raft.None || self.isMember() || !self.placement.isKnown() {
-		return
+// lacksGroup reports whether the replica can proceed only through a leader or a founding.
+func (f *founding) lacksGroup() bool {
+	return f.self.leader == raft.None && !f.self.isMember() && f.self.placement.isKnown()
+}
+
+func (f *founding) describeWait() string {
+	isLeader := func(peer *peer) bool { return f.sessions.isLive(peer) && peer.status.IsLeader }
+	if !f.lacksGroup() || f.self.tick < peerTimeoutTicks || slices.ContainsFunc(f.sessions.peers, isLeader) {
+		return ""
 	}
 	if missingNodes := f.listMissingNodes(); len(missingNodes) > 0 {
-		self.logger.Warn("the replica is new, copied or restored; waiting for a leader, or else for all peers",
-			"missing_peers", missingNodes)
-	} else if f.memberView.newest == nil {
+		slices.Sort(missingNodes)
+		return fmt.Sprintf("a replica is empty, damaged or restored, and waits for servers %v, which may hold its "+
+			"latest steps; start them, or only if their disks are lost, start them on empty directories or run "+
+			"`outstep cluster recover %s`", missingNodes, strings.Trim(fmt.Sprint(missingNodes), "[]"))
+	}
+	return ""
+}
+
+// logWaitReason periodically explains why a replica without a Raft group cannot proceed.
+func (f *founding) logWaitReason() {
+	switch self := f.self; {
+	case self.tick%logIntervalTicks != 0 || !f.lacksGroup():
+	case f.waitReason != "":
+		self.logger.Warn("waiting for a leader, or else for all peers", "reason", f.waitReason,
+			"missing_peers", f.listMissingNodes())
+	case f.memberView.newest == nil:
 		self.logger.Warn("all replicas are empty; " +
 			"a shard is created only when every server is reachable and none knows it to have existed")
 	}

@@ -76,6 +76,7 @@ func TestFoundingWaitsForEveryMemberUnlessItIsAbandoned(t *testing.T) {
 	group.setPlacement(Placement{Nodes: []uint64{4, 2, 3}, AbandonedNodes: []uint64{1}})
 	group.startEmpty(4)
 	require.False(t, group.commitEntry())
+	require.Contains(t, group.replicas[4].GetStatus().WaitReason, "waits for servers [2]")
 
 	group.setPlacement(Placement{Nodes: []uint64{4, 2, 3}, AbandonedNodes: []uint64{1, 2}})
 	require.True(t, group.commitEntry())

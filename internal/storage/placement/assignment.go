@@ -21,7 +21,7 @@ func IsServerReady(report *pb.NodeReport, id uint64, isReplicaReady func(shard i
 func (c *Core) assignReplicas(replicas map[int]Replica) (placements map[int]consensus.Placement, required []int) {
 	placements = map[int]consensus.Placement{}
 	var removedIDs []uint64
-	hasAllReports := true
+	hasAllReports, unmappedIDs := true, c.ListUnmappedIDs()
 	for _, server := range c.clusterMap.GetServers() {
 		if isRemoved(server) {
 			removedIDs = append(removedIDs, server.Id)
@@ -38,23 +38,11 @@ func (c *Core) assignReplicas(replicas map[int]Replica) (placements map[int]cons
 		hasExisted := shard.Version > 0 || slices.Contains(c.bootstrappedShards, int32(index))
 		placements[index] = consensus.Placement{
 			Nodes: shard.NodeIds, MayBootstrap: hasAllReports && !hasExisted, AbandonedNodes: removedIDs,
-			PossibleHolders: c.listPossibleHolders(index),
+			PossibleHolders:   c.listPossibleHolders(index, unmappedIDs),
+			IsFoundingDelayed: hasExisted && c.uptime < c.config.FoundingDelay,
 		}
 	}
 	return placements, required
-}
-
-// listPossibleHolders returns the servers that report a replica of the shard, and during a move also the silent ones.
-// Any of those may vote then, since the map forgets the targets of canceled moves.
-func (c *Core) listPossibleHolders(index int) (nodeIDs []uint64) {
-	for _, server := range c.clusterMap.Servers {
-		report := c.getServerReport(server.Id)
-		_, hasReplica := report.GetReplicaBytes()[int32(index)]
-		if !isRemoved(server) && (hasReplica || report == nil && isMoving(c.clusterMap.Shards[index])) {
-			nodeIDs = append(nodeIDs, server.Id)
-		}
-	}
-	return nodeIDs
 }
 
 // isAwaited reports whether a shard without a leader counts this node as a member. That happens when its replicas are

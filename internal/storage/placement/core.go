@@ -43,9 +43,11 @@ type Config struct {
 	Zone         string
 	// HealingDelay is the downtime after which a server's replicas are rebuilt elsewhere. 0 means never.
 	HealingDelay time.Duration
-	// FoundingDelay is how long an empty server waits before it creates a cluster. Meanwhile the members of an
-	// existing one that are not in Addresses can reach it.
+	// FoundingDelay is how long a server waits before it creates a cluster, or founds an epoch of an existing shard.
+	// Meanwhile members that are neither in Addresses nor in its map can reach it.
 	FoundingDelay time.Duration
+	// HasReplicas keeps the server from creating a cluster. Its replicas belong to one, even if the map is lost.
+	HasReplicas bool
 	// NewClusterID is random, not 0, and new at each start. It becomes the id of a cluster that this server creates.
 	NewClusterID uint64
 	// LeftClusterID, unless 0, is the cluster that this process has left with ErrRejoin. It neither joins that cluster
@@ -121,6 +123,8 @@ type Core struct {
 	// reports has the valid report of each peer, and this server's own as of the last Update.
 	reports map[uint64]*pb.NodeReport
 	uptime  time.Duration
+	// outsiderUptimes has the uptime at the latest contact of each node in pb.NodeReport.OutsiderIds.
+	outsiderUptimes map[uint64]time.Duration
 	// liveness has an entry for each member, as of the last Update.
 	liveness map[uint64]liveness
 }
@@ -135,6 +139,7 @@ func New(config Config, record *pb.NodeRecord) (*Core, error) {
 		},
 		clusterMap: record.GetMap(), bootstrappedShards: record.GetBootstrappedShards(),
 		isFounder: record.GetIsFounder(), reports: map[uint64]*pb.NodeReport{},
+		outsiderUptimes: map[uint64]time.Duration{},
 	}
 	if c.clusterMap == nil && record.GetLayout() != nil {
 		c.clusterMap = c.migrateLayout(record.Layout)

@@ -25,6 +25,7 @@ func newRemovalError(id uint64) error {
 // HandleReport records a peer's report until ForgetReport, or returns the reason to refuse the peer.
 func (c *Core) HandleReport(peerID uint64, report *pb.NodeReport) error {
 	c.ForgetReport(peerID)
+	c.recordOutsider(peerID, report)
 	if c.isFromOtherCluster(report) {
 		return c.handleOtherCluster(peerID, report)
 	}
@@ -115,7 +116,7 @@ func checkLayout(clusterMap *pb.ClusterMap, nodeID uint64, layout *pb.ClusterLay
 // node id does, so there is one such map.
 func (c *Core) tryFoundCluster() {
 	if c.clusterMap != nil || c.config.NodeID != c.layout.NodeIds[0] || c.uptime < c.config.FoundingDelay ||
-		c.config.LeftClusterID != 0 {
+		c.config.LeftClusterID != 0 || c.config.HasReplicas {
 		return
 	}
 	for _, id := range c.layout.NodeIds {

@@ -21,12 +21,15 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 		return nil, err
 	}
 	response := &pb.RecoveryResponse{}
-	if !slices.ContainsFunc(request.LostIds, func(id uint64) bool { return IsMember(c.clusterMap, id) }) {
+	if !slices.ContainsFunc(request.LostIds, func(id uint64) bool { return !isRemoved(findServer(c.clusterMap, id)) }) {
 		return response, nil
 	}
 	next := newSuccessor(c.clusterMap)
 	next.RecoveryCount++
 	for _, id := range request.LostIds {
+		if index, exists := slices.BinarySearchFunc(next.Servers, id, compareServerID); !exists {
+			next.Servers = slices.Insert(next.Servers, index, &pb.Server{Id: id, Address: c.config.Addresses[id]})
+		}
 		findServer(next, id).State = pb.ServerState_SERVER_STATE_REMOVED
 	}
 	b := newBalancer(next)
@@ -57,7 +60,7 @@ func (c *Core) checkLostServers(lostIDs []uint64) error {
 		return ErrStarting
 	}
 	for _, id := range lostIDs {
-		if findServer(c.clusterMap, id) == nil {
+		if findServer(c.clusterMap, id) == nil && !slices.Contains(c.ListUnmappedIDs(), id) {
 			return fmt.Errorf("node %d %w", id, ErrNotMember)
 		}
 	}

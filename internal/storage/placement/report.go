@@ -26,7 +26,9 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 			MaxReplicaCount: int32(input.MaxReplicaCount), ReplicaBytes: map[int32]uint64{},
 			DiskLatencyNanoseconds: int64(input.DiskDelays.Latency), IsDiskHung: c.detectHungDisk(input.DiskDelays),
 			CorruptShards: map[int32]string{}, CorruptionCount: input.CorruptionCount,
+			WaitReasons: map[int32]string{},
 		},
+		OutsiderIds: c.listOutsiderIDs(),
 	}
 	own.Server.IsReady = IsServerReady(own, c.config.NodeID, func(shard int) bool {
 		return input.Replicas[shard].IsReady
@@ -38,10 +40,17 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 		if replica.Damage != nil {
 			own.Server.CorruptShards[int32(shard)] = pb.FormatError(replica.Damage)
 		}
+		if replica.WaitReason != "" {
+			own.Server.WaitReasons[int32(shard)] = replica.WaitReason
+		}
+		if !replica.IsReady {
+			own.Server.UnreadyShards = append(own.Server.UnreadyShards, int32(shard))
+		}
 		if replica.IsBootstrapped {
 			bootstrapped = append(bootstrapped, int32(shard))
 		}
 	}
+	slices.Sort(own.Server.UnreadyShards)
 	for _, id := range slices.Sorted(maps.Keys(c.reports)) {
 		if report := c.reports[id]; id != c.config.NodeID {
 			own.HeardNodeIds = append(own.HeardNodeIds, id)
@@ -54,9 +63,11 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 }
 
 func (c *Core) buildRoute(shard int, replica Replica) *pb.ShardRoute {
+	// An emptied server gets no replica of a shard that is leaving it, so the Raft group only finds that voter silent.
+	isEmptied := func(id uint64) bool { return id != c.config.NodeID && c.lacksReplica(id, shard) }
 	route := &pb.ShardRoute{
 		Leader: replica.Leader, Term: replica.Term, IsFromLeader: replica.IsLeading,
-		Voters: replica.Voters, Replicas: replica.Members,
+		Voters: slices.DeleteFunc(slices.Clone(replica.Voters), isEmptied), Replicas: replica.Members,
 	}
 	if c.clusterMap != nil && c.hasExactNodes(route, c.clusterMap.Shards[shard].NodeIds) {
 		route.ReachedVersion = c.clusterMap.Shards[shard].Version

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/transport"
@@ -40,9 +39,7 @@ func (h *Host[M]) loadIdentity() (loaded identity, err error) {
 		return loaded, err
 	}
 	config := h.config.Config
-	if len(loaded.shards) > 0 {
-		config.FoundingDelay = math.MaxInt64 // The replicas belong to a cluster, even if its map is lost.
-	}
+	config.HasReplicas = len(loaded.shards) > 0
 	loaded.core, err = placement.New(config, loaded.record)
 	if err != nil {
 		return loaded, err

@@ -1,0 +1,62 @@
+package placement
+
+import (
+	"slices"
+
+	"outstep/internal/pb"
+)
+
+// A founding continues from the greatest log that it sees, so it must see every log. The local map cannot say where
+// those are: it may be arbitrarily old, and empty servers take theirs from whichever peer they reach. So every server
+// of which this one has heard counts as a holder until it reports otherwise, or is removed.
+
+// listPossibleHolders returns the servers that report a replica of the shard, and the silent ones.
+func (c *Core) listPossibleHolders(index int, unmappedIDs []uint64) []uint64 {
+	nodeIDs := slices.Clone(unmappedIDs)
+	for _, server := range c.clusterMap.Servers {
+		if !isRemoved(server) && !c.lacksReplica(server.Id, index) {
+			nodeIDs = append(nodeIDs, server.Id)
+		}
+	}
+	return nodeIDs
+}
+
+// lacksReplica reports whether the server itself says that it has no replica of the shard.
+func (c *Core) lacksReplica(id uint64, shard int) bool {
+	report := c.getServerReport(id)
+	_, hasReplica := report.GetReplicaBytes()[int32(shard)]
+	return report != nil && !hasReplica
+}
+
+// ListUnmappedIDs returns the nodes that a later map may have added: those that the local map lacks, that a server's
+// command line names, and that have not answered as outsiders.
+func (c *Core) ListUnmappedIDs() []uint64 {
+	var namedIDs, outsiderIDs []uint64
+	for _, report := range c.reports {
+		namedIDs = append(namedIDs, report.Layout.GetNodeIds()...)
+		outsiderIDs = append(outsiderIDs, report.OutsiderIds...)
+	}
+	return sortUnion(slices.DeleteFunc(namedIDs, func(id uint64) bool {
+		return findServer(c.clusterMap, id) != nil || slices.Contains(outsiderIDs, id)
+	}))
+}
+
+// recordOutsider notes a peer outside the map that has no data of this cluster. Its reports are refused, so the note
+// lasts until its next attempt is overdue.
+func (c *Core) recordOutsider(peerID uint64, report *pb.NodeReport) {
+	if c.clusterMap != nil && findServer(c.clusterMap, peerID) == nil &&
+		(report.GetMap() == nil || c.isFromOtherCluster(report)) {
+		c.outsiderUptimes[peerID] = c.uptime
+	} else {
+		delete(c.outsiderUptimes, peerID)
+	}
+}
+
+func (c *Core) listOutsiderIDs() (nodeIDs []uint64) {
+	for id, contactUptime := range c.outsiderUptimes {
+		if c.uptime-contactUptime <= ReportTimeout {
+			nodeIDs = append(nodeIDs, id)
+		}
+	}
+	return sortUnion(nodeIDs)
+}

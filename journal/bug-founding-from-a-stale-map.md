@@ -1,0 +1,22 @@
+# A stale server and two empty disks founded an old history
+
+**Found by** a model tester of the operator's procedures.
+
+**How it showed.** A shard was healed from servers 1, 2 and 3 to 2, 4 and 5, one failure at a time. When 3 and the emptied 1 and 2
+then started before the others, they continued from the old log of 3. 606 of 642 served records changed, and 4 and 5 exited as diverged.
+
+**Cause.** A founding waited for a silent server only if the local map showed the shard as moving. The empty servers had taken the map of
+the stale one, which showed no move.
+
+**Fix.** Every server that is not removed counts as a possible holder until it reports that it has no replica. So does an id that only
+some server's `--peers` names, until it answers without a map; `cluster recover` accepts such an id. No existing shard is founded in a
+server's first 750 ms, in which running servers that it has never heard of can reach it. `cluster status` names the awaited servers and
+the remedies.
+
+**Rejected.** An operator's confirmation of every founding would also cover a stopped server that no map or command line names. It would
+end the documented restart on copied directories and on replaced disks, and the operator would have no more evidence than the servers.
+
+**Cost.** After the loss or copy of a majority, a stopped spare must be started or removed too, and the shard resumes up to 1 s later.
+
+**Tests.** `TestMembership_StaleServerAndEmptyDisksWaitForTheOthers` and the random fault `stale servers alone` in the simulation, and
+`placement/holders_test.go`.
