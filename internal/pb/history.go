@@ -15,3 +15,22 @@ func (history *LogHistory) FindTerm(index uint64) uint64 {
 	}
 	return 0
 }
+
+// CountUpTo returns the number of items at or before index. It searches from the end, where most lookups stop.
+func CountUpTo[T interface{ GetIndex() uint64 }](items []T, index uint64) int {
+	count := len(items)
+	for count > 0 && items[count-1].GetIndex() > index {
+		count--
+	}
+	return count
+}
+
+// CopyUpTo returns the history of the entries up to and including lastIndex.
+func (history *LogHistory) CopyUpTo(lastIndex uint64) *LogHistory {
+	count := history.CountTerms(lastIndex)
+	return &LogHistory{
+		Terms: slices.Clone(history.Terms[:count]), FirstIndexes: slices.Clone(history.FirstIndexes[:count]),
+		Configurations: slices.Clone(history.Configurations[:CountUpTo(history.Configurations, lastIndex)]),
+		Epochs:         slices.Clone(history.Epochs[:CountUpTo(history.Epochs, lastIndex)]),
+	}
+}

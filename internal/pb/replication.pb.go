@@ -623,10 +623,7 @@ type ReplicaStatus struct {
 	// The sender has corrupt data that is not repaired yet.
 	IsDamaged bool `protobuf:"varint,40,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// The replica count is being reduced, and the sender has since verified all of its files.
-	IsVerified bool `protobuf:"varint,41,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	// The last entry in the sender's record store, if the sender's log cannot continue from it. Otherwise both are 0.
-	UnloggedTerm  uint64 `protobuf:"varint,42,opt,name=unlogged_term,json=unloggedTerm,proto3" json:"unlogged_term,omitempty"`
-	UnloggedIndex uint64 `protobuf:"varint,43,opt,name=unlogged_index,json=unloggedIndex,proto3" json:"unlogged_index,omitempty"`
+	IsVerified    bool `protobuf:"varint,41,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,20 +859,6 @@ func (x *ReplicaStatus) GetIsVerified() bool {
 		return x.IsVerified
 	}
 	return false
-}
-
-func (x *ReplicaStatus) GetUnloggedTerm() uint64 {
-	if x != nil {
-		return x.UnloggedTerm
-	}
-	return 0
-}
-
-func (x *ReplicaStatus) GetUnloggedIndex() uint64 {
-	if x != nil {
-		return x.UnloggedIndex
-	}
-	return 0
 }
 
 // ReplicaState is stored atomically with every change to a replica's log.
@@ -1547,7 +1530,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xdd\b\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x91\b\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1585,9 +1568,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18( \x01(\bR\tisDamaged\x12\x1f\n" +
 	"\vis_verified\x18) \x01(\bR\n" +
-	"isVerified\x12#\n" +
-	"\runlogged_term\x18* \x01(\x04R\funloggedTerm\x12%\n" +
-	"\x0eunlogged_index\x18+ \x01(\x04R\runloggedIndex\"\xc7\x03\n" +
+	"isVerified\"\xc7\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +

@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/internal/storage/raftlog"
 )
 
 // extractArchive returns a copy of a data directory that a released version wrote. An archive is never regenerated.
@@ -85,6 +87,25 @@ func TestReleasedClusterKeepsItsIDAndItsSteps(t *testing.T) {
 		}
 	}
 	started.Kill()
+	scenarioPath := filepath.Join(directory, "released.yaml")
+	startOutstep(t, "run", scenarioPath, "--data-dir", directory).requireExit(0, "resuming")
+	runOutstep(t, "verify", "released", "--data-dir", directory)
+}
+
+// The third release wrote this archive. Every process was killed after 29 of 60 steps.
+func TestReleasedLogsWithoutAnEndFileOpen(t *testing.T) {
+	t.Parallel()
+	directory := extractArchive(t, "format-4.zip")
+	for range 2 {
+		log, err := raftlog.Open(vfs.Default, filepath.Join(directory, "server-1/shard-0/log"), 1<<20)
+		require.NoError(t, err)
+		require.NotZero(t, log.GetState().RaftId, "an upgrade would need every server")
+		require.NoError(t, log.Close())
+	}
+	expected, err := os.ReadFile("testdata/format-4.jsonl")
+	require.NoError(t, err)
+	require.Equal(t, string(expected), runOutstep(t, "export", "released", "--data-dir", directory))
+	require.Contains(t, runOutstep(t, "status", "released", "--json", "--data-dir", directory), `"saved_steps": 29,`)
 	scenarioPath := filepath.Join(directory, "released.yaml")
 	startOutstep(t, "run", scenarioPath, "--data-dir", directory).requireExit(0, "resuming")
 	runOutstep(t, "verify", "released", "--data-dir", directory)

@@ -42,7 +42,7 @@ var overwritingBinary = plantBug("overwritten_record",
 var plantedBugs = []plantedBug{
 	{
 		&binary{name: "skipped_fsync", mainPackage: faultyServerPackage, substitutions: []substitution{
-			replaceCode("storage/raftlog", "raftlog.go", "l.activeFile.SyncData()", "error(nil)")}},
+			replaceCode("storage/raftlog", "raftlog.go", "file.SyncData()", "error(nil)")}},
 		"power_loss_everything", getPlaza(oneOnThree), history.Durability,
 	},
 	{

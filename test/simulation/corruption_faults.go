@@ -1,11 +1,9 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/raftlog"
@@ -20,6 +18,8 @@ var corruptionFaults = []fault{
 	{"bit flip in a log", buildCorruption((*Simulation).flipLogBit)},
 	{"lost record store", buildCorruption((*Simulation).loseStore)},
 	{"damaged record store", (*Simulation).damageStore},
+	{"damaged end of a log", (*Simulation).damageOneLog},
+	{"damaged ends of all logs", (*Simulation).damageAllLogs},
 }
 
 // lossMarker is a file in the directory of a record store that is beyond repair.
@@ -35,43 +35,6 @@ func buildCorruption(corrupt func(*Simulation, *replica) bool) func(*Simulation,
 		}
 		return s.drawBool(0.5) || s.crashOne(target)
 	}
-}
-
-// flipLogBit spares the last write. After a power loss, damage to it cannot be told from an interrupted write, and
-// amounts to the fault of rollBackSilently.
-func (s *Simulation) flipLogBit(r *replica) bool {
-	names := slices.Sorted(slices.Values(must(r.fs.List(logPath))))
-	if len(names) == 0 {
-		return false
-	}
-	path, position := r.fs.PathJoin(logPath, drawElement(s, names)), s.random.Float64()
-	afterCrash := copySyncedFiles(r.fs)
-	flipBit(afterCrash, path, position)
-	log := must(raftlog.Open(afterCrash, logPath, int64(s.limits.SegmentBytes)))
-	defer log.Close()
-	state := log.GetState()
-	hasForgotten := state.RaftId != 0 && !proto.Equal(state, r.log.GetState())
-	if hasForgotten && state.Sequence < r.previousSequence {
-		fail("forgotten promise: node %d would lose several writes to shard %d, and keep its Raft id", r.node, r.shard)
-	}
-	if hasForgotten && !isDamaged(log) {
-		return false
-	}
-	flipBit(r.fs, path, position)
-	for cursor, _, _ := r.log.VerifySegment(""); cursor != ""; {
-		cursor, _, _ = r.log.VerifySegment(cursor) // The log records what this finds.
-	}
-	return true
-}
-
-func flipBit(fs vfs.FS, path string, position float64) {
-	file := must(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
-	defer file.Close()
-	bitIndex, content := int64(position*float64(8*must(file.Stat()).Size())), make([]byte, 1)
-	must(file.ReadAt(content, bitIndex/8))
-	content[0] ^= 1 << (bitIndex % 8)
-	must(file.WriteAt(content, bitIndex/8))
-	check(file.Sync())
 }
 
 func (s *Simulation) loseStore(r *replica) bool {

@@ -15,6 +15,6 @@ func TestSeedsWithDiskFaults(t *testing.T) {
 }
 
 func TestSeedsWithCorruption(t *testing.T) {
-	events := append([]string{"log entry from a peer"}, diskEvents...)
+	events := append([]string{"log entry from a peer", "log continued from its store"}, diskEvents...)
 	runSeeds(t, firstCorruptionSeed+*firstSeed, *diskSeedCount, corruptionFaults, events)
 }

@@ -9,7 +9,7 @@ type plantedBug struct{ name, file, original, replacement, violation string }
 var plantedBugs = slices.Concat(plantedCoreBugs, plantedRemoteBugs)
 
 var plantedCoreBugs = []plantedBug{
-	{"skipped fsync", "storage/raftlog/raftlog.go", "l.activeFile.SyncData()", "error(nil)", ""},
+	{"skipped fsync", "storage/raftlog/raftlog.go", "file.SyncData()", "error(nil)", ""},
 	{
 		"acknowledgment before fsync", "storage/consensus/writer.go",
 		"if len(w.writes) > 0 {", "if len(w.writes) > 0 && message.GetTo() == w.self.raftID {", "",

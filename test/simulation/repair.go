@@ -8,6 +8,7 @@ import (
 
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/raftlog"
 )
 
 // This file does for a corrupt replica what package replica does, in virtual time.
@@ -15,19 +16,27 @@ import (
 const damagePollInterval = 100 * time.Millisecond
 
 // recoverAppliedIndex halts a record store from which the log cannot continue.
-func (r *replica) recoverAppliedIndex() uint64 {
-	index, state := r.machine.GetAppliedIndex(), r.log.GetState()
+func (r *replica) recoverAppliedIndex() (appliedIndex uint64, unlogged raftlog.Applied) {
+	loaded := r.log.GetState()
+	applied := raftlog.Applied{
+		Index: r.machine.GetAppliedIndex(), Term: r.machine.GetAppliedTerm(),
+		IsDamaged: hasLossMarker(r.fs, r.machine.directory),
+	}
+	alignment := must(r.log.AttachStateMachine(applied))
+	if alignment == raftlog.Aligned && !applied.IsDamaged {
+		if r.log.GetState() != loaded {
+			r.counts["log continued from its store"]++
+		}
+		return applied.Index, unlogged
+	}
 	if !r.hasCorruption {
-		return index
+		fail("node %d has applied index %d of shard %d, which is outside its log", r.node, applied.Index, r.shard)
 	}
-	if index > state.LastIndex {
-		check(r.log.RetireRaftID())
+	if alignment == raftlog.Unlogged {
+		unlogged = applied
 	}
-	if index < state.TruncatedIndex || index > state.LastIndex || hasLossMarker(r.fs, r.machine.directory) {
-		r.machine.isHalted = true
-		return state.TruncatedIndex
-	}
-	return index
+	r.machine.isHalted = true
+	return loaded.TruncatedIndex, unlogged
 }
 
 func (r *replica) haltMachine() {

@@ -29,8 +29,6 @@ type replica struct {
 	machine, fetched *machine
 	writePipe        pipe
 	taskPipe         pipe
-	// previousSequence is that of the log before its last write, or 0 before this process has written to it.
-	previousSequence uint64
 	// fetchGate holds back the result of a fetch from a hung disk.
 	fetchGate diskGate
 	// coordinator is set while this replica leads shard 0.
@@ -46,12 +44,12 @@ func (s *Simulation) startReplica(server *server, shard int) {
 	r := &replica{server: server, shard: shard, fs: server.disk.shards[shard], log: log}
 	r.process = &process{Simulation: s, node: server.id}
 	r.machine = r.openMachine(log.GetState().StateNumber)
-	appliedIndex := r.recoverAppliedIndex()
+	appliedIndex, unlogged := r.recoverAppliedIndex()
 	r.savedRaftID = log.GetState().RaftId
 	config := consensus.Config{
 		NodeID: server.id, Rebalance: shard != 0, BootID: max(1, s.random.Uint64()),
 		Limits: s.limits, Logger: s.logger.With("node", server.id, "shard", shard),
-		Log: log.GetContents(), AppliedIndex: appliedIndex,
+		Log: log.GetContents(), AppliedIndex: appliedIndex, Unlogged: unlogged,
 	}
 	r.core, server.replicas[shard] = must(consensus.New(config)), r
 	if !s.hasMembershipChanges {
@@ -183,7 +181,6 @@ func (r *replica) saveWrites(writes []raftlog.Write) {
 	if len(writes) > 0 {
 		r.useDisk(&r.writePipe, r.server.diskDelay,
 			func() {
-				r.previousSequence = r.log.GetState().Sequence
 				check(r.log.Save(writes...))
 				r.observeWrites(writes)
 			},

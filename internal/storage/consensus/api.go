@@ -62,6 +62,8 @@ type Config struct {
 	Log raftlog.Contents
 	// AppliedIndex is the state machine's, and is durable.
 	AppliedIndex uint64
+	// Unlogged is the last entry of a state machine that is raftlog.Unlogged, and otherwise zero.
+	Unlogged raftlog.Applied
 }
 
 // Placement is what the cluster expects of a shard. Its slices are immutable.

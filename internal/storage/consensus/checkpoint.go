@@ -104,7 +104,7 @@ func (f *checkpointFetcher) requestFetch(leader *peer, truncatedIndex uint64) {
 // replaceLostStateMachine fetches a checkpoint, and installs it once the log has reached it. Unlike a snapshot, that
 // keeps the log, whose entries the replica has acknowledged. Raft restarts, and applies them from the checkpoint on.
 func (c *Core) replaceLostStateMachine() {
-	if !c.self.isStateLost {
+	if !c.self.isStateLost || c.self.unlogged.index != 0 {
 		return
 	}
 	c.drainReady()

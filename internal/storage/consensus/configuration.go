@@ -61,6 +61,26 @@ func makeConfState(configuration *pb.ShardConfiguration) *raftpb.ConfState {
 	return state
 }
 
+// countChangedMembers returns 1 for consecutive configurations. A log that continues from its state machine may lack
+// those in between.
+func countChangedMembers(previous, next *pb.ShardConfiguration) (count int) {
+	for _, member := range previous.Members {
+		if findMember(next, member.RaftId) == nil {
+			count++
+		}
+	}
+	for _, member := range next.Members {
+		known := findMember(previous, member.RaftId)
+		if known == nil {
+			count++
+		}
+		if known.GetIsVoter() != member.IsVoter { // A new voter was first added as a learner.
+			count++
+		}
+	}
+	return count
+}
+
 // describeChange returns the change, of one member, that leads from previous to next.
 func describeChange(previous, next *pb.ShardConfiguration) *raftpb.ConfChange {
 	for _, member := range previous.Members {

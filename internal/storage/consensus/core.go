@@ -74,6 +74,7 @@ func New(config Config) (*Core, error) {
 		random: rand.New(rand.NewPCG(config.BootID, config.NodeID)),
 		raftID: state.RaftId, term: state.Term, vote: state.Vote, commit: max(state.Commit, config.AppliedIndex),
 		log: newLogView(contents), durableSequence: state.Sequence,
+		unlogged: position{term: config.Unlogged.Term, index: config.Unlogged.Index},
 	}
 	// An id that the log does not list may have been added and removed since, if the disk was rolled back.
 	hasInheritedID := self.isMember()

@@ -164,10 +164,19 @@ func (f *founding) chooseFounder() uint64 {
 	}
 	voterNodes := f.listVoterNodes(founder)
 	runningNodes := slices.DeleteFunc(slices.Clone(voterNodes), func(id uint64) bool { return f.findRaftID(id) == 0 })
-	if greatest.index == 0 && !placement.MayBootstrap || len(runningNodes) < getQuorum(len(voterNodes)) {
+	if greatest.index == 0 && !placement.MayBootstrap || f.hasOnlyCopy() ||
+		len(runningNodes) < getQuorum(len(voterNodes)) {
 		return 0
 	}
 	return founder
+}
+
+// hasOnlyCopy reports whether the lost state machine has an entry that no live peer's log reaches.
+func (f *founding) hasOnlyCopy() bool {
+	return f.self.unlogged.index != 0 && !slices.ContainsFunc(f.sessions.peers, func(peer *peer) bool {
+		return f.sessions.isLive(peer) && peer.status.LastIndex >= f.self.unlogged.index &&
+			!peer.getPosition().isBefore(f.self.unlogged)
+	})
 }
 
 func (f *founding) listVoterNodes(founder uint64) []uint64 {
@@ -221,6 +230,10 @@ func (f *founding) describeWait() string {
 		return fmt.Sprintf("a replica is empty, damaged or restored, and waits for servers %v, which may hold its "+
 			"latest steps; start them, or only if their disks are lost, start them on empty directories or run "+
 			"`outstep cluster recover %s`", missingNodes, strings.Trim(fmt.Sprint(missingNodes), "[]"))
+	}
+	if f.hasOnlyCopy() {
+		return fmt.Sprintf("only the damaged replica on server %d has the latest steps; start a server that has them, "+
+			"or to give them up, move that shard's directory away and restart server %[1]d", f.self.nodeID)
 	}
 	return ""
 }

@@ -1,21 +1,10 @@
 package consensus
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"outstep/internal/pb"
 )
-
-// countUpTo returns the number of items at or before index. It searches from the end, where most lookups stop.
-func countUpTo[T interface{ GetIndex() uint64 }](items []T, index uint64) int {
-	count := len(items)
-	for count > 0 && items[count-1].GetIndex() > index {
-		count--
-	}
-	return count
-}
 
 // getLast returns the zero value for an empty slice.
 func getLast[T any](items []T) (last T) {
@@ -26,17 +15,7 @@ func getLast[T any](items []T) (last T) {
 }
 
 func findConfiguration(history *pb.LogHistory, index uint64) *pb.ShardConfiguration {
-	return getLast(history.Configurations[:countUpTo(history.Configurations, index)])
-}
-
-// copyHistory returns the history of the entries up to and including lastIndex.
-func copyHistory(history *pb.LogHistory, lastIndex uint64) *pb.LogHistory {
-	count := history.CountTerms(lastIndex)
-	return &pb.LogHistory{
-		Terms: slices.Clone(history.Terms[:count]), FirstIndexes: slices.Clone(history.FirstIndexes[:count]),
-		Configurations: slices.Clone(history.Configurations[:countUpTo(history.Configurations, lastIndex)]),
-		Epochs:         slices.Clone(history.Epochs[:countUpTo(history.Epochs, lastIndex)]),
-	}
+	return getLast(history.Configurations[:pb.CountUpTo(history.Configurations, index)])
 }
 
 func makeSnapshot(history *pb.LogHistory, index uint64) *raftpb.Snapshot {
@@ -48,7 +27,7 @@ func makeSnapshot(history *pb.LogHistory, index uint64) *raftpb.Snapshot {
 // getGroupID returns the id of the epoch that created the shard, once a quorum has committed an entry in it. A shard
 // of data directory 2 has no such epoch, but its first term is random.
 func getGroupID(history *pb.LogHistory, commit uint64) uint64 {
-	if countUpTo(history.Epochs, 1) == 0 {
+	if pb.CountUpTo(history.Epochs, 1) == 0 {
 		return history.FindTerm(min(commit, 1))
 	}
 	if commit > 1 {

@@ -30,6 +30,9 @@ type localReplica struct {
 	isSuspended bool
 	// isStateLost holds from HandleStateMachineLoss until the applier has installed a checkpoint.
 	isDamaged, isStateLost bool
+	// unlogged is a committed entry of which the lost state machine may have the only copy. It becomes zero once a
+	// leader is known, since that has every committed entry.
+	unlogged position
 
 	// raftID identifies this disk for as long as it has lost no vote or acknowledged entry.
 	raftID uint64

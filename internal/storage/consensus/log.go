@@ -99,14 +99,14 @@ func (v *logView) findSuffix(maxBytes uint64) uint64 {
 // appendEntries replaces the log from the index of the first entry on.
 func (v *logView) appendEntries(entries []*raftpb.Entry) (err error) {
 	if keptIndex := entries[0].GetIndex() - 1; keptIndex < v.lastIndex {
-		v.history = copyHistory(v.history, keptIndex)
+		v.history = v.history.CopyUpTo(keptIndex)
 		v.offsets = v.offsets[:keptIndex-v.truncatedIndex+1]
 		v.cache = v.cache[:max(0, len(v.cache)-int(v.lastIndex-keptIndex))]
 	}
 	for _, entry := range entries {
 		v.lastIndex = entry.GetIndex()
 		if v.getTerm(v.lastIndex) != entry.GetTerm() {
-			v.history = copyHistory(v.history, v.lastIndex)
+			v.history = v.history.CopyUpTo(v.lastIndex)
 			v.history.Terms = append(v.history.Terms, entry.GetTerm())
 			v.history.FirstIndexes = append(v.history.FirstIndexes, v.lastIndex)
 		}
@@ -125,8 +125,8 @@ func (v *logView) appendConfiguration(entry *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	v.history = copyHistory(v.history, v.lastIndex)
-	obsoleteCount := max(0, countUpTo(v.history.Configurations, v.truncatedIndex)-1)
+	v.history = v.history.CopyUpTo(v.lastIndex)
+	obsoleteCount := max(0, pb.CountUpTo(v.history.Configurations, v.truncatedIndex)-1)
 	v.history.Configurations = append(v.history.Configurations[obsoleteCount:], configuration)
 	if configuration.EpochId != 0 {
 		v.history.Epochs = append(v.history.Epochs,
@@ -152,7 +152,7 @@ func (v *logView) truncate(index uint64) {
 // reset makes the log an empty continuation of a checkpoint at index.
 func (v *logView) reset(index uint64, history *pb.LogHistory) {
 	v.truncatedIndex, v.lastIndex = index, index
-	v.history, v.offsets, v.cache = copyHistory(history, index), []uint64{0}, nil
+	v.history, v.offsets, v.cache = history.CopyUpTo(index), []uint64{0}, nil
 }
 
 func (v *logView) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {

@@ -148,7 +148,7 @@ func (c *Core) applyChanges(entries []*raftpb.Entry) {
 			continue
 		}
 		previous, next := c.self.configuration, c.self.log.findConfiguration(entry.GetIndex())
-		c.isRestartDue = previous == nil || next.EpochId != 0
+		c.isRestartDue = previous == nil || next.EpochId != 0 || countChangedMembers(previous, next) != 1
 		if !c.isRestartDue {
 			c.self.node.ApplyConfChange(describeChange(previous, next))
 			c.self.configuration = next
@@ -165,6 +165,7 @@ func (c *Core) observeLeader(leader uint64, state raft.StateType) {
 		c.sessions.announceStatus()
 	}
 	if leader != raft.None {
+		self.unlogged = position{}
 		c.election.resetBackoff()
 		self.logger.Info("leader is known", "leader", leaderNodeID, "term", self.term)
 	} else if self.leader != raft.None {

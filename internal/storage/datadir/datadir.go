@@ -8,6 +8,7 @@
 //	marker-ID, identity-ID/ empty; their metadata reveals a copy
 //	shard-K/log/            the Raft log
 //	shard-K/state-N/        the state machine; N + 1 receives a checkpoint
+//	shard-K/state-N/HISTORY a pb.LogHistory, then its XXH64; may be missing or damaged
 //	shard-K/outgoing-ID/    a checkpoint that a peer is fetching
 //	shard-K/damaged/        corrupt files that a repair has replaced
 //	deleted-ID/             a removed replica, while its files are being deleted
@@ -34,8 +35,8 @@ import (
 )
 
 const (
-	formatVersion = 4
-	// minFormatVersion needs no conversion: its logs only lack some commands, and its stores migrate themselves.
+	formatVersion = 5
+	// minFormatVersion needs no conversion: its logs and its stores migrate themselves.
 	minFormatVersion = 2
 	formatLine       = "outstep data directory, format %d\n"
 	// formatHint follows formatLine. The first release quotes 100 bytes of the file, and then advises a rebuild.
@@ -187,6 +188,10 @@ func (d *Directory) readMessage(name string, message proto.Message) error {
 	if err != nil {
 		return err
 	}
+	return decodeMessage(name, content, message)
+}
+
+func decodeMessage(name string, content []byte, message proto.Message) error {
 	size := len(content) - 8
 	if size < 0 || binary.LittleEndian.Uint64(content[size:]) != xxhash.Sum64(content[:size]) {
 		return fmt.Errorf("its %s file %w: checksum mismatch", name, ErrCorrupt)

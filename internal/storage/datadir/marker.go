@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -24,7 +25,8 @@ import (
 //
 // Where a file system has no birth times or no such blocks, the identity is the inode and
 // change time, which errs toward reporting a copy. Neither form reveals a block-level
-// snapshot, or a restore that leaves the current marker alone: the peers detect those.
+// snapshot, which only others can detect. Each Raft log detects a restore that leaves the
+// current marker alone.
 
 const (
 	markerPrefix    = "marker-"
@@ -43,11 +45,10 @@ func (d *Directory) CreateMarker() (name, identity string, err error) {
 	if err := d.fs.MkdirAll(d.fs.PathJoin(d.path, getCompanionName(name)), 0o700); err != nil {
 		return "", "", err
 	}
-	file, err := d.fs.Create(d.fs.PathJoin(d.path, name), vfs.WriteCategoryUnspecified)
+	file, err := CreateIdentifiableFile(d.fs, d.fs.PathJoin(d.path, name))
 	if err != nil {
 		return "", "", err
 	}
-	_ = file.Preallocate(0, markerReserveBytes) // Without the blocks, the identity has its conservative form.
 	if err := errors.Join(file.Sync(), file.Close(), SyncDirectory(d.fs, d.path)); err != nil {
 		return "", "", err
 	}
@@ -58,23 +59,55 @@ func (d *Directory) CreateMarker() (name, identity string, err error) {
 // ReadMarkerIdentity returns a value that no copy of the marker shares.
 func (d *Directory) ReadMarkerIdentity(name string) (string, error) {
 	path := d.fs.PathJoin(d.path, name)
-	file, err := d.fs.Open(path)
+	status, err := readFileStatus(d.fs, path)
 	if err != nil {
 		return "", err
 	}
-	defer file.Close()
-	if file.Fd() == vfs.InvalidFd { // An in-memory file has only its name.
+	if status == nil { // An in-memory file has only its name.
 		return name, nil
-	}
-	var status unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
-		return "", err
 	}
 	fileBirth, directoryBirth := describeBirth(path), describeBirth(d.fs.PathJoin(d.path, getCompanionName(name)))
 	if fileBirth != "" && directoryBirth != "" && status.Blocks*512 >= markerReserveBytes {
 		return fileBirth + ", " + directoryBirth, nil
 	}
 	return fmt.Sprintf("%d/%d", status.Ino, status.Ctim.Nano()), nil
+}
+
+// CreateIdentifiableFile creates an empty file with blocks beyond its end, if the file system can allocate those.
+func CreateIdentifiableFile(fileSystem vfs.FS, path string) (vfs.File, error) {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_ = file.Preallocate(0, markerReserveBytes)
+	}
+	return file, err
+}
+
+// ReadFileIdentity is ReadMarkerIdentity for a short file that is written in place, so it never uses the change time.
+func ReadFileIdentity(fileSystem vfs.FS, path, companionPath string) (uint64, error) {
+	status, err := readFileStatus(fileSystem, path)
+	if status == nil {
+		return 0, err
+	}
+	hasReserve := status.Blocks*512 >= markerReserveBytes/2
+	identity := fmt.Sprint(status.Ino, describeBirth(path), describeBirth(companionPath), hasReserve)
+	return xxhash.Sum64String(identity), nil
+}
+
+// readFileStatus returns nil for an in-memory file.
+func readFileStatus(fileSystem vfs.FS, path string) (*unix.Stat_t, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if file.Fd() == vfs.InvalidFd {
+		return nil, nil
+	}
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return nil, err
+	}
+	return &status, nil
 }
 
 // RemoveOtherMarkers deletes every marker but the named one.

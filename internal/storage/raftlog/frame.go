@@ -21,8 +21,8 @@ import (
 // Checksums are XXH64. The header's is XORed with the frame's offset in its file.
 // dataSize includes confChangeFlag if the entry changes the configuration.
 //
-// A sync mark follows the last frame once that is durable. It is a header with the next serial and no valid body, which
-// the next frame overwrites.
+// Before data directory 5, a sync mark followed the last frame once that was durable. It is a header with the next
+// serial and no valid body.
 const (
 	headerSize      = 32
 	entryHeaderSize = 12
@@ -37,10 +37,11 @@ var littleEndian = binary.LittleEndian
 type frame struct {
 	serial, historySerial uint64
 	// offset is that of the header in its file.
-	offset    int64
-	state     *pb.ReplicaState
-	history   *pb.LogHistory
-	locations []location
+	offset     int64
+	hasEndFile bool
+	state      *pb.ReplicaState
+	history    *pb.LogHistory
+	locations  []location
 }
 
 // location covers an entry with its header.
@@ -58,7 +59,9 @@ func locateEntry(segment *segment, offset int64, entry []byte) location {
 // encodeFrame fills the empty buffer with a frame for the end of segment.
 func encodeFrame(buffer []byte, segment *segment, serial, historySerial uint64, write Write) ([]byte, frame, error) {
 	buffer = append(buffer, make([]byte, headerSize+4)...)
-	metadata := &pb.LogMetadata{State: write.State, History: write.History, HistorySerial: historySerial}
+	metadata := &pb.LogMetadata{
+		State: write.State, History: write.History, HistorySerial: historySerial, HasEndFile: true,
+	}
 	buffer, err := proto.MarshalOptions{}.MarshalAppend(buffer, metadata)
 	if err != nil {
 		return nil, frame{}, err
@@ -116,7 +119,7 @@ func decodeFrames(file []byte, segment *segment) (frames []frame, err error) {
 		}
 		decoded := frame{
 			serial: serial, historySerial: metadata.HistorySerial, offset: segment.size,
-			state: metadata.State, history: metadata.History,
+			state: metadata.State, history: metadata.History, hasEndFile: metadata.HasEndFile,
 		}
 		for start < size {
 			end := start + entryHeaderSize + int(littleEndian.Uint32(rest[start:])&^confChangeFlag)

@@ -14,21 +14,53 @@ const segmentSuffix = ".segment"
 
 var errCorrupt = fmt.Errorf("the Raft log %w", datadir.ErrCorrupt)
 
-// load replays every intact frame. A crash can damage only the frame that was
-// being written and the obsolete data that it replaces. Since each frame is
-// synced before the next or its sync mark begins, a header beyond that frame proves corruption.
-// Damage to a last frame whose mark was lost with the power looks like a crash; the peers detect that loss.
+// load retires the Raft id unless the END file proves that the log has every write that Save has completed. A log
+// from before data directory 5 has no such file, and is trusted once.
 func (l *Log) load() error {
 	if err := datadir.CreateDirectory(l.fs, l.directory); err != nil {
 		return err
 	}
+	condition, err := l.readEnd()
+	if err != nil {
+		return err
+	}
+	if err := l.loadSegments(); err != nil {
+		return err
+	}
+	// A crash can separate a frame with a new Raft id from its END.
+	isInterrupted := l.lastSerial == l.end.serial+1 && (l.hasEndFrame || l.end.serial == 0)
+	isProven := condition == endOriginal && (l.state.RaftId == l.end.raftID || isInterrupted) ||
+		condition == endLost && !l.hadEndFile
+	if hasRaftID := l.state.RaftId != 0 || l.state.LegacyIsVoter; hasRaftID && !isProven {
+		if err := l.appendFrame(Write{State: clearRaftID(l.state)}); err != nil {
+			return datadir.WrapIOError("writing the Raft log", err)
+		}
+		l.isEndUnknown = true
+	}
+	if l.state.RaftId == 0 { // A lost write may have installed another state machine.
+		stateNumber, err := datadir.FindLastStateNumber(l.fs, l.directory)
+		if err != nil {
+			return err
+		}
+		l.state.StateNumber = max(l.state.StateNumber, stateNumber)
+	}
+	return datadir.WrapIOError("writing the Raft log", l.createEnd())
+}
+
+// IsEndUnknown reports whether Open has retired the Raft id because the END file was copied, missing or damaged.
+func (l *Log) IsEndUnknown() bool { return l.isEndUnknown }
+
+// loadSegments replays every intact frame. A crash can damage only the frame that was being written and the obsolete
+// data that it replaces. Each frame is synced before the next begins, so a header beyond that frame proves corruption,
+// as does an END file that has its serial.
+func (l *Log) loadSegments() error {
 	names, err := l.fs.List(l.directory)
 	if err != nil {
 		return err
 	}
 	slices.Sort(names)
 	frames := map[*segment][]frame{}
-	var maxSerial uint64
+	maxSerial := l.end.serial + 1
 	var file []byte
 	var readErr error
 	for _, name := range names {
@@ -47,6 +79,7 @@ func (l *Log) load() error {
 		if err != nil {
 			return err
 		}
+		l.observeFrames(frames[segment])
 		maxSerial = max(maxSerial, findMaxSerial(file, int(segment.size)))
 	}
 
@@ -98,9 +131,12 @@ func (l *Log) rewriteLastFrame(segment *segment, frames []frame) error {
 	if err := l.readSegment(segment, buffer, offset); err != nil {
 		return err
 	}
-	err := l.writeDurably(buffer, offset)
-	if err == nil {
-		err = l.writeSyncMark(segment)
+	return datadir.WrapIOError("rewriting "+segment.path, writeDurably(l.activeFile, buffer, offset))
+}
+
+func (l *Log) observeFrames(frames []frame) {
+	for _, frame := range frames {
+		l.hadEndFile = l.hadEndFile || frame.hasEndFile
+		l.hasEndFrame = l.hasEndFrame || frame.serial == l.end.serial && frame.state.RaftId == l.end.raftID
 	}
-	return datadir.WrapIOError("rewriting "+segment.path, err)
 }

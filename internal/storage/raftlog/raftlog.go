@@ -1,6 +1,7 @@
 // Package raftlog stores the Raft log of one shard in a set of segment files.
 //
-// Each Save appends one frame and syncs it, so every entry is written once.
+// Each Save appends one frame and syncs it, so every entry is written once. It then
+// records the end of the log in a file of its own (end.go).
 // A segment whose entries are all truncated is overwritten from its start, which
 // spares the fsync any change of file metadata. For the same reason a new segment
 // is filled with zeros ahead of its frames. Frames have consecutive serial
@@ -56,7 +57,13 @@ type Log struct {
 	directory    string
 	segmentBytes int64
 
-	activeFile vfs.File
+	activeFile, endFile vfs.File
+	end                 endRecord
+	// Open sets these if it finds a frame that was written with an END file, and the frame that the file names.
+	hadEndFile, hasEndFrame bool
+	isEndUnknown            bool
+	// hasStateMachine holds after AttachStateMachine.
+	hasStateMachine bool
 	// activeFileBytes is the length of activeFile.
 	activeFileBytes int64
 	// historySerial is that of the last frame that changed the history, or 0 if that is unknown.
@@ -97,10 +104,14 @@ func Open(fs vfs.FS, directory string, segmentBytes int64) (*Log, error) {
 	return l, nil
 }
 
-// Close closes the file that is being written.
+// Close closes the files that are being written.
 func (l *Log) Close() error {
-	file := l.activeFile
-	l.activeFile = nil
+	return errors.Join(closeFile(&l.activeFile), closeFile(&l.endFile))
+}
+
+func closeFile(field *vfs.File) error {
+	file := *field
+	*field = nil
 	if file == nil {
 		return nil
 	}
@@ -127,7 +138,11 @@ func (l *Log) GetContents() Contents {
 
 // Save applies one or more writes atomically and returns once they are durable.
 func (l *Log) Save(writes ...Write) error {
-	err := l.appendFrame(mergeWrites(writes))
+	save := l.saveFrame
+	if l.hasStateMachine {
+		save = l.saveWithHistory
+	}
+	err := save(mergeWrites(writes))
 	if err == nil {
 		err = l.removeDamagedSegments()
 	}
@@ -136,9 +151,20 @@ func (l *Log) Save(writes ...Write) error {
 
 // RetireRaftID makes the replica join its shard as a new member. It keeps the entries.
 func (l *Log) RetireRaftID() error {
-	state := proto.CloneOf(l.state)
+	return l.Save(Write{State: clearRaftID(l.state)})
+}
+
+func clearRaftID(state *pb.ReplicaState) *pb.ReplicaState {
+	state = proto.CloneOf(state)
 	state.RaftId, state.LegacyIsVoter = 0, false
-	return l.Save(Write{State: state})
+	return state
+}
+
+func (l *Log) saveFrame(write Write) error {
+	if err := l.appendFrame(write); err != nil {
+		return err
+	}
+	return l.saveEnd()
 }
 
 func mergeWrites(writes []Write) (merged Write) {
@@ -185,14 +211,14 @@ func (l *Log) appendFrame(write Write) error {
 	if err := l.growFile(active.size, int64(len(buffer))); err != nil {
 		return err
 	}
-	if err := l.writeDurably(buffer, active.size); err != nil {
+	if err := writeDurably(l.activeFile, buffer, active.size); err != nil {
 		return err
 	}
 	l.mutex.Lock()
 	active.size = end
 	l.applyFrame(active, frame)
 	l.mutex.Unlock()
-	return l.writeSyncMark(active)
+	return nil
 }
 
 func (l *Log) needsSegment() bool {
@@ -200,15 +226,6 @@ func (l *Log) needsSegment() bool {
 	defer l.mutex.Unlock()
 	count := len(l.segments)
 	return count == 0 || l.segments[count-1].size >= l.segmentBytes || l.segments[count-1].damage != nil
-}
-
-// writeSyncMark lets load tell damage to the last frame from a crash during its write. The mark needs no sync.
-func (l *Log) writeSyncMark(active *segment) error {
-	var mark [headerSize]byte
-	encodeHeader(mark[:], active.size, l.lastSerial+1, 0, 0)
-	_, err := l.activeFile.WriteAt(mark[:], active.size)
-	l.activeFileBytes = max(l.activeFileBytes, active.size+headerSize)
-	return err
 }
 
 // growFile precedes a write that ends at a page boundary. If that is small and extends the file, zeros follow it.
@@ -286,7 +303,7 @@ func (l *Log) createSegment() error {
 
 func (l *Log) openLastSegment() error {
 	last := l.segments[len(l.segments)-1]
-	if err := errors.Join(l.Close(), l.unshareSegment(last)); err != nil {
+	if err := errors.Join(closeFile(&l.activeFile), l.unshareSegment(last)); err != nil {
 		return err
 	}
 	file, err := l.fs.OpenReadWrite(last.path, vfs.WriteCategoryUnspecified)
@@ -320,11 +337,11 @@ func (l *Log) unshareSegment(segment *segment) error {
 	return datadir.ReplaceFile(l.fs, segment.path, frames)
 }
 
-func (l *Log) writeDurably(data []byte, offset int64) error {
-	if _, err := l.activeFile.WriteAt(data, offset); err != nil {
+func writeDurably(file vfs.File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
 	}
-	return l.activeFile.SyncData()
+	return file.SyncData()
 }
 
 // readSegment fills buffer from offset on.

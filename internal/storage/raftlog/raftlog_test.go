@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -33,6 +34,7 @@ var emptyModel = model{state: &pb.ReplicaState{}, history: &pb.LogHistory{}}
 func (m model) drawWrite(random *rand.Rand) (model, Write) {
 	write := Write{State: proto.CloneOf(m.state)}
 	write.State.Sequence++
+	write.State.RaftId = testRaftID
 	entries := slices.Clone(m.entries)
 	switch count := random.IntN(len(entries) + 1); random.IntN(30) {
 	case 0, 1:
@@ -160,6 +162,7 @@ func TestSave_ReleasesTruncatedSegments(t *testing.T) {
 	}
 	names, err := disk.List("/log")
 	require.NoError(t, err)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
 	require.Len(t, names, maxSpareCount+1)
 }
 
@@ -188,7 +191,7 @@ func TestLog_KeepsOnlyOneSegmentOpen(t *testing.T) {
 	entries, err := openLog(t, disk).ReadEntries(1, 101)
 	require.NoError(t, err)
 	require.Len(t, entries, 100)
-	require.Equal(t, 1, disk.GetOpenCount())
+	require.Equal(t, 2, disk.GetOpenCount(), "one segment and the END file")
 }
 
 func TestReadEntries_ReportsNoCorruptionIfItsSegmentIsReusedMeanwhile(t *testing.T) {

@@ -55,7 +55,8 @@ func (l *Log) salvage(cause error) error {
 		}
 		frames, maxSerial = append(frames, found...), max(maxSerial, findMaxSerial(file, 0))
 	}
-	maxSerial += hiddenFrameCount
+	maxSerial = max(maxSerial, l.end.serial+1) + hiddenFrameCount
+	l.observeFrames(frames)
 	slices.SortFunc(frames, func(a, b frame) int { return cmp.Compare(a.serial, b.serial) })
 	l.state, l.history = recoverState(frames, maxSerial)
 	l.lastSerial, l.locations = maxSerial, nil

@@ -97,17 +97,17 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 	if err != nil {
 		return err
 	}
-	appliedIndex := g.machines.getCurrent().GetAppliedIndex()
-	// Only durable entries are applied, so a log that ends before the applied index has lost writes.
-	if isCopy || appliedIndex > state.LastIndex {
+	if g.log.IsEndUnknown() && !isCopy {
+		g.logger.Warn("the Raft log was restored or damaged; the replica will check with its peers before it votes")
+	}
+	if isCopy {
 		if err := g.log.RetireRaftID(); err != nil {
 			return err
 		}
 	}
-	if appliedIndex < state.TruncatedIndex || appliedIndex > state.LastIndex {
-		g.ReplaceStateMachine(fmt.Errorf("it is at index %d but the Raft log covers %d to %d, so files were damaged, "+
-			"copied while in use, or restored over newer ones", appliedIndex, state.TruncatedIndex, state.LastIndex))
-		appliedIndex = state.TruncatedIndex
+	appliedIndex, unlogged, err := g.attachStateMachine()
+	if err != nil {
+		return err
 	}
 	g.recordDamage(g.GetDamage())
 	contents := g.log.GetContents()
@@ -123,12 +123,38 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 		IsVerified:    g.hasVerifiedFiles.Load,
 		Log:           contents,
 		AppliedIndex:  appliedIndex,
+		Unlogged:      unlogged,
 	})
 	// Without a log the state number is unknown, and any state machine may be the last copy.
 	if err != nil || contents.State.Term == 0 {
 		return err
 	}
 	return g.host.directory.CleanShard(g.shard, contents.State.StateNumber)
+}
+
+// attachStateMachine returns the fields of a consensus.Config. It halts a state machine that the log cannot continue.
+func (g *Group[M]) attachStateMachine() (appliedIndex uint64, unlogged raftlog.Applied, err error) {
+	current, loaded := g.machines.getCurrent(), g.log.GetState()
+	applied := raftlog.Applied{
+		Index: current.GetAppliedIndex(), Term: current.GetAppliedTerm(), IsDamaged: current.GetDamage() != nil,
+	}
+	alignment, err := g.log.AttachStateMachine(applied)
+	if err != nil {
+		return 0, unlogged, err
+	}
+	if alignment == raftlog.Aligned {
+		if g.log.GetState() != loaded {
+			g.logger.Warn("the Raft log has lost entries, and continues from the record store", "index", applied.Index)
+		}
+		return applied.Index, unlogged, nil
+	}
+	if alignment == raftlog.Unlogged {
+		unlogged = applied
+	}
+	g.ReplaceStateMachine(fmt.Errorf("it is at index %d of term %d but the Raft log covers %d to %d, so files were "+
+		"damaged, copied while in use, or restored over newer ones",
+		applied.Index, applied.Term, loaded.TruncatedIndex, loaded.LastIndex))
+	return loaded.TruncatedIndex, unlogged, nil
 }
 
 func (g *Group[M]) close() (err error) {

@@ -26,6 +26,7 @@ import (
 
 // A digestMachine has no checksums, so the tests of corruption use a storeCluster.
 
+func (*digestMachine) GetAppliedTerm() uint64                           { return 0 }
 func (*digestMachine) GetDamage() error                                 { return nil }
 func (*digestMachine) VerifyFiles(string, int64) (string, int64, error) { return "", 0, nil }
 func (*digestMachine) VerifyCheckpointFile(string) error                { return nil }

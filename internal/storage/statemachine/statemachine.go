@@ -35,6 +35,8 @@ type StateMachine interface {
 	// Any error but ErrHalted stops the server.
 	Apply(entries []Entry) error
 	GetAppliedIndex() uint64
+	// GetAppliedTerm returns the term of the entry at GetAppliedIndex, or 0 if it is unknown.
+	GetAppliedTerm() uint64
 	// GetDurableIndex returns the highest applied index that survives power loss.
 	GetDurableIndex() uint64
 	// Flush makes every applied entry durable. It may run concurrently with Apply.

@@ -219,6 +219,13 @@ func (store *Store) runMaintenance() {
 // GetAppliedIndex returns the index of the last entry that reads reflect.
 func (store *Store) GetAppliedIndex() uint64 { return store.appliedIndex.Load() }
 
+// GetAppliedTerm returns the term of the last applied entry, or 0 if a store of format 1 applied it.
+func (store *Store) GetAppliedTerm() uint64 {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return store.appliedTerm
+}
+
 // GetDurableIndex returns an applied index that survives power loss. Only Flush raises it.
 func (store *Store) GetDurableIndex() uint64 { return store.durableIndex.Load() }
 

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -77,7 +78,14 @@ func (process *Process) RollBackDisk() {
 		contents, err := os.ReadFile(filepath.Join(backup, name))
 		require.NoError(t, err)
 		path := filepath.Join(data, name)
-		if current, err := os.ReadFile(path); err != nil || string(current) != string(contents) {
+		switch current, err := os.ReadFile(path); {
+		case err == nil && string(current) == string(contents):
+		case err == nil && len(current) == len(contents): // A truncation would free the blocks beyond the end.
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			require.NoError(t, err)
+			_, err = file.Write(contents)
+			require.NoError(t, errors.Join(err, file.Close()))
+		default:
 			require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 			require.NoError(t, os.WriteFile(path, contents, 0o600))
 		}

@@ -127,6 +127,7 @@ type file struct {
 type undoRecord struct {
 	size, offset int64
 	replaced     []byte
+	isExtension  bool
 }
 
 func (file *file) Write(data []byte) (int, error) {
@@ -149,7 +150,7 @@ func (file *file) WriteAt(data []byte, offset int64) (int, error) {
 	if _, err := file.handle.ReadAt(replaced, offset); err != nil {
 		return 0, err
 	}
-	file.unsynced = append(file.unsynced, undoRecord{info.Size(), offset, replaced})
+	file.unsynced = append(file.unsynced, undoRecord{info.Size(), offset, replaced, len(replaced) < len(data)})
 	return file.File.WriteAt(data, offset)
 }
 
@@ -199,7 +200,11 @@ func (file *file) Close() error {
 func (file *file) undoWrites() error {
 	for _, undo := range slices.Backward(file.unsynced) {
 		_, err := file.handle.WriteAt(undo.replaced, undo.offset)
-		if err := errors.Join(err, file.handle.Truncate(undo.size)); err != nil {
+		// Any truncation frees the blocks that are allocated beyond the end, which a power loss does not.
+		if undo.isExtension {
+			err = errors.Join(err, file.handle.Truncate(undo.size))
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,119 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"outstep/internal/storage/datadir"
+)
+
+// The segments cannot show that their last frames are missing, or tell a damaged last frame from an interrupted write.
+// So the END file has the serial of the last frame. Save syncs it after that frame and before it returns. Segments that
+// end before that serial have therefore lost a durable frame, and no caller has relied on any frame after it. A crash
+// never looks like damage, nor damage like a crash. With one sync, or two concurrent ones, some of each would.
+//
+// A restore of older segments either leaves END ahead of them, or replaces or overwrites it. To reveal that, END has
+// its own identity in the file system. Each Open creates it anew, with a new companion directory as for the marker of
+// package datadir, so that a hard link to an earlier END is a copy too. Its Raft id reveals the segments of another
+// log, whose serials may be higher.
+//
+// The file has this record twice, so that one survives a torn write or a flipped bit:
+//
+//	serial:8 raftID:8 companionNumber:8 identity:8 checksum:8
+const (
+	endName         = "END"
+	endRecordSize   = 40
+	companionPrefix = "identity-"
+)
+
+type endRecord struct{ serial, raftID, companionNumber, identity uint64 }
+
+func (record endRecord) encode() []byte {
+	encoded := make([]byte, 0, 2*endRecordSize)
+	for _, field := range []uint64{record.serial, record.raftID, record.companionNumber, record.identity} {
+		encoded = littleEndian.AppendUint64(encoded, field)
+	}
+	encoded = littleEndian.AppendUint64(encoded, xxhash.Sum64(encoded))
+	return append(encoded, encoded...)
+}
+
+func (l *Log) getCompanionPath(record endRecord) string {
+	return l.fs.PathJoin(l.directory, fmt.Sprint(companionPrefix, record.companionNumber))
+}
+
+type endCondition int
+
+const (
+	endOriginal endCondition = iota
+	endCopied
+	// endLost means that the file is missing or has no valid record.
+	endLost
+)
+
+// readEnd sets l.end, unless the file is lost.
+func (l *Log) readEnd() (endCondition, error) {
+	path := l.fs.PathJoin(l.directory, endName)
+	content, err := datadir.ReadUncached(l.fs, path)
+	if err != nil && !datadir.IsDataLoss(err) {
+		return endLost, datadir.WrapIOError("reading "+path, err)
+	}
+	for encoded := range slices.Chunk(content, endRecordSize) {
+		if len(encoded) < endRecordSize || littleEndian.Uint64(encoded[32:]) != xxhash.Sum64(encoded[:32]) {
+			continue
+		}
+		l.end = endRecord{
+			serial: littleEndian.Uint64(encoded), raftID: littleEndian.Uint64(encoded[8:]),
+			companionNumber: littleEndian.Uint64(encoded[16:]), identity: littleEndian.Uint64(encoded[24:]),
+		}
+		identity, err := datadir.ReadFileIdentity(l.fs, path, l.getCompanionPath(l.end))
+		if identity != l.end.identity {
+			return endCopied, err
+		}
+		return endOriginal, err
+	}
+	return endLost, nil
+}
+
+// createEnd replaces the file. The log must already record whatever the previous one has revealed.
+func (l *Log) createEnd() error {
+	l.end = endRecord{serial: l.lastSerial, raftID: l.state.RaftId, companionNumber: l.end.companionNumber + 1}
+	path, companionPath := l.fs.PathJoin(l.directory, endName), l.getCompanionPath(l.end)
+	if err := errors.Join(l.fs.MkdirAll(companionPath, 0o700), datadir.SyncDirectory(l.fs, l.directory)); err != nil {
+		return err
+	}
+	if err := l.writeNewEnd(path+".new", companionPath); err != nil {
+		return err
+	}
+	err := errors.Join(l.fs.Rename(path+".new", path), datadir.SyncDirectory(l.fs, l.directory))
+	if err != nil {
+		return err
+	}
+	if l.endFile, err = l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	return datadir.RemoveMatching(l.fs, l.directory, func(name string) bool {
+		return strings.HasPrefix(name, companionPrefix) && name != l.fs.PathBase(companionPath)
+	})
+}
+
+func (l *Log) writeNewEnd(path, companionPath string) error {
+	file, err := datadir.CreateIdentifiableFile(l.fs, path)
+	if err != nil {
+		return err
+	}
+	if l.end.identity, err = datadir.ReadFileIdentity(l.fs, path, companionPath); err == nil {
+		_, err = file.Write(l.end.encode())
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// saveEnd requires that the last frame is durable.
+func (l *Log) saveEnd() error {
+	l.end.serial, l.end.raftID = l.lastSerial, l.state.RaftId
+	return writeDurably(l.endFile, l.end.encode(), 0)
+}
