@@ -61,3 +61,26 @@ func TestAttachStateMachine_ComparesTermsAsWellAsIndexes(t *testing.T) {
 		require.Equal(t, test.expectedRaftID, log.GetState().RaftId, "%+v", test)
 	}
 }
+
+func TestOpen_TakesALostHistoryFromTheStateMachine(t *testing.T) {
+	disk := vfs.NewMem()
+	log := openLog(t, disk)
+	attachStateMachine(t, log, Applied{})
+	history := &pb.LogHistory{Terms: []uint64{2}, FirstIndexes: []uint64{1}}
+	for index := uint64(1); index <= 3; index++ {
+		write := makeWrite(index, 0)
+		write.Entries[0].Term, write.State.RaftId = new(uint64(2)), testRaftID
+		if index == 1 {
+			write.History = history
+		}
+		require.NoError(t, log.Save(write))
+	}
+	flipBit(t, disk, log.segments[0].path, 0)
+	for range 2 {
+		log = openLog(t, disk)
+		entries, err := log.ReadEntries(2, 4)
+		require.NoError(t, err)
+		require.Len(t, entries, 2)
+		require.EqualValues(t, testRaftID, log.GetState().RaftId)
+	}
+}

@@ -35,7 +35,7 @@ var magic = []byte{0xff, 'l', 'o', 'g'}
 var littleEndian = binary.LittleEndian
 
 type frame struct {
-	serial, historySerial uint64
+	serial, historySerial, historyChecksum uint64
 	// offset is that of the header in its file.
 	offset     int64
 	hasEndFile bool
@@ -57,10 +57,13 @@ func locateEntry(segment *segment, offset int64, entry []byte) location {
 }
 
 // encodeFrame fills the empty buffer with a frame for the end of segment.
-func encodeFrame(buffer []byte, segment *segment, serial, historySerial uint64, write Write) ([]byte, frame, error) {
+func encodeFrame(
+	buffer []byte, segment *segment, serial, historySerial, historyChecksum uint64, write Write,
+) ([]byte, frame, error) {
 	buffer = append(buffer, make([]byte, headerSize+4)...)
 	metadata := &pb.LogMetadata{
 		State: write.State, History: write.History, HistorySerial: historySerial, HasEndFile: true,
+		HistoryChecksum: historyChecksum,
 	}
 	buffer, err := proto.MarshalOptions{}.MarshalAppend(buffer, metadata)
 	if err != nil {
@@ -82,6 +85,11 @@ func encodeFrame(buffer []byte, segment *segment, serial, historySerial uint64, 
 		serial: serial, historySerial: historySerial, offset: segment.size,
 		state: write.State, history: write.History, locations: locations,
 	}, nil
+}
+
+func hashHistory(history *pb.LogHistory) uint64 {
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(history) // Only a string can be invalid.
+	return xxhash.Sum64(encoded)
 }
 
 func encodeHeader(header []byte, offset int64, serial uint64, bodySize int, bodyChecksum uint64) {
@@ -120,6 +128,7 @@ func decodeFrames(file []byte, segment *segment) (frames []frame, err error) {
 		decoded := frame{
 			serial: serial, historySerial: metadata.HistorySerial, offset: segment.size,
 			state: metadata.State, history: metadata.History, hasEndFile: metadata.HasEndFile,
+			historyChecksum: metadata.HistoryChecksum,
 		}
 		for start < size {
 			end := start + entryHeaderSize + int(littleEndian.Uint32(rest[start:])&^confChangeFlag)

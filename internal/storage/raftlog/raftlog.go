@@ -9,6 +9,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -68,7 +69,9 @@ type Log struct {
 	activeFileBytes int64
 	// historySerial is that of the last frame that changed the history, or 0 if that is unknown.
 	lastSerial, historySerial uint64
-	buffer                    []byte
+	// historyChecksum is 0 until the first write.
+	historyChecksum uint64
+	buffer          []byte
 
 	// mutex guards the fields below against the writer. It is never held during I/O.
 	mutex sync.Mutex
@@ -198,7 +201,10 @@ func (l *Log) appendFrame(write Write) error {
 	} else if active.size == 0 {
 		write.History = l.history // No segment depends on an earlier one.
 	}
-	buffer, frame, err := encodeFrame(l.buffer[:0], active, l.lastSerial+1, l.historySerial, write)
+	if write.History != nil || l.historyChecksum == 0 {
+		l.historyChecksum = hashHistory(cmp.Or(write.History, l.history))
+	}
+	buffer, frame, err := encodeFrame(l.buffer[:0], active, l.lastSerial+1, l.historySerial, l.historyChecksum, write)
 	if err != nil {
 		return err
 	}

@@ -58,6 +58,9 @@ func (l *Log) salvage(cause error) error {
 	maxSerial = max(maxSerial, l.end.serial+1) + hiddenFrameCount
 	l.observeFrames(frames)
 	slices.SortFunc(frames, func(a, b frame) int { return cmp.Compare(a.serial, b.serial) })
+	if err := l.restoreLastHistory(frames); err != nil {
+		return err
+	}
 	l.state, l.history = recoverState(frames, maxSerial)
 	l.lastSerial, l.locations = maxSerial, nil
 	for index := l.state.TruncatedIndex + 1; index <= l.state.LastIndex; index++ {
@@ -113,6 +116,21 @@ func findFrames(file []byte, segment *segment) (frames []frame, err error) {
 		}
 		frames = append(frames, found...)
 	}
+}
+
+// restoreLastHistory gives the state machine's copy of the history to the frames that were written under it.
+func (l *Log) restoreLastHistory(frames []frame) error {
+	if len(frames) == 0 {
+		return nil
+	}
+	copied, err := datadir.LoadLogHistory(l.fs, l.directory, frames[len(frames)-1].state.StateNumber)
+	checksum := hashHistory(copied)
+	for index := range frames {
+		if frames[index].historyChecksum == checksum {
+			frames[index].history = copied
+		}
+	}
+	return err
 }
 
 // recoverState returns the latest state whose history is known. frames is in order of serial.
