@@ -108,13 +108,38 @@ func (s *Simulation) damageAllLogs(target *server) bool {
 		return false
 	}
 	check(holder.machine.Flush())
-	replicas := s.listReplicas()
+	replicas := slices.DeleteFunc(s.listReplicas(), func(r *replica) bool { return r.shard != holder.shard })
 	s.crashAll(nil)
 	for _, r := range replicas {
-		if r.shard == holder.shard {
-			s.damageLogFiles(r)
-		}
+		s.damageLogFiles(r)
 	}
+	s.removeLogsWithUnrecoverableEntries(holder.shard)
 	clear(s.backups[:]) // As in wipeOthers.
 	return true
+}
+
+// removeLogsWithUnrecoverableEntries is the manual's remedy for an unapplied entry that no stopped server can read.
+func (s *Simulation) removeLogsWithUnrecoverableEntries(shard int) {
+	isReadable, damagedEntries := map[entryID]bool{}, map[*server][]entryID{}
+	for _, server := range s.servers {
+		s.visitLog(server, shard, func(log *raftlog.Log) {
+			contents := log.GetContents()
+			for index := s.history[shard].getAppliedIndex() + 1; index <= contents.State.LastIndex; index++ {
+				id := entryID{index, contents.History.FindTerm(index)}
+				if _, err := log.ReadEntries(index, index+1); err == nil {
+					isReadable[id] = true
+				} else {
+					damagedEntries[server] = append(damagedEntries[server], id)
+				}
+			}
+		})
+	}
+	for _, server := range s.servers {
+		if slices.ContainsFunc(damagedEntries[server], func(id entryID) bool { return !isReadable[id] }) {
+			s.counts["log removed by the operator"]++
+			check(server.disk.shards[shard].RemoveAll(logPath))
+			s.removeLogsWithUnrecoverableEntries(shard)
+			return
+		}
+	}
 }

@@ -116,6 +116,7 @@ func (c *Core) replaceLostStateMachine() {
 	case c.fetcher.isWithinLog() && !c.applier.isFlushing:
 		c.stopRaft()
 		c.fetcher.takeHistory()
+		c.fetcher.source = nil // If the log cannot be read from this checkpoint on, another peer may have a later one.
 		c.self.commit = max(c.self.commit, fetched.AppliedIndex)
 		c.applier.flushedIndex = min(c.applier.flushedIndex, fetched.AppliedIndex)
 		c.writer.switchStateMachine(fetched.AppliedIndex)

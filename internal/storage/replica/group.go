@@ -47,6 +47,8 @@ type Group[M statemachine.StateMachine] struct {
 
 	// firstDamage is the first damage that was found since the last repair, or nil.
 	firstDamage atomic.Pointer[error]
+	// isMissingEntry holds while loadTask waits.
+	isMissingEntry atomic.Bool
 	// hasVerifiedFiles is consensus.Config.IsVerified.
 	hasVerifiedFiles atomic.Bool
 	// repairMutex is held while a state machine is being repaired.

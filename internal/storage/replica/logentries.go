@@ -65,6 +65,7 @@ func (g *Group[M]) fetchEntry(
 // loadTask waits until a peer supplies the task's damaged entries. If only a checkpoint can, the state machine halts.
 func (g *Group[M]) loadTask(ctx context.Context, task *consensus.Task) error {
 	current := g.machines.current.Load()
+	defer g.isMissingEntry.Store(false)
 	for !current.isHalted() {
 		err := task.LoadEntries(func(low, high uint64) ([]*raftpb.Entry, error) {
 			return g.readEntries(ctx, low, high)
@@ -73,11 +74,23 @@ func (g *Group[M]) loadTask(ctx context.Context, task *consensus.Task) error {
 			return err
 		}
 		g.logRepairFailure(err)
+		g.isMissingEntry.Store(true)
 		if errors.Is(err, errTruncatedByPeer) || !contexts.Sleep(ctx, minRepairDelay) {
 			current.state.Halt(err)
 		}
 	}
 	return current.state.GetDamage()
+}
+
+// getReportedStatus adds the wait of loadTask to the core's status.
+func (g *Group[M]) getReportedStatus() consensus.Status {
+	status := g.view.Load().Status
+	if g.isMissingEntry.Load() {
+		status.WaitReason = fmt.Sprintf("no reachable server can read a damaged log entry of server %d; start the "+
+			"servers that are down, or to give up the steps that only its log has, stop server %[1]d, move that "+
+			"shard's log directory away and restart it", g.host.config.NodeID)
+	}
+	return status
 }
 
 func (s *service[M]) ReadLogEntry(_ context.Context, request *pb.LogEntryRequest) (*pb.LogEntry, error) {

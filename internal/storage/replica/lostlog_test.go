@@ -43,3 +43,17 @@ func TestFounding_NamesAStoreFromWhichItCannotContinue(t *testing.T) {
 		c.stop(1, 2, 3)
 	}
 }
+
+func TestReport_NamesALogEntryThatNoServerCanRead(t *testing.T) {
+	t.Parallel()
+	c := startStoreCluster(t, consensus.Limits{})
+	c.stop(1, 2, 3)
+	c.removeFiles(1, "shard-0/state-0")
+	c.flipBit(1, logFiles, 50)
+	c.start(1)
+	c.network.waitUntil("the report names the entry", func() bool {
+		return strings.Contains(c.hosts[1].GetServerReport().WaitReasons[0], "damaged log entry of server 1")
+	})
+	c.start(2, 3)
+	c.requireIntact()
+}

@@ -108,7 +108,7 @@ func (r *reporter[M]) gatherInput() placement.Input {
 	input.CorruptionCount, _ = r.host.GetRepairCounts()
 	for shard, group := range r.host.groups.getCurrent() {
 		input.Replicas[shard] = placement.Replica{
-			Status: group.view.Load().Status, SizeBytes: usage.replicaBytes[shard], Damage: group.GetDamage(),
+			Status: group.getReportedStatus(), SizeBytes: usage.replicaBytes[shard], Damage: group.GetDamage(),
 		}
 		if r.state.Load().OlderCluster != nil && r.host.config.MayHaveRuns(group.machines.getCurrent()) {
 			input.HoldsRun = true
