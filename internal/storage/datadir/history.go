@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,16 +42,25 @@ func LoadLogHistory(fileSystem vfs.FS, logPath string, stateNumber uint64) (*pb.
 	return history, err
 }
 
-// FindLastStateNumber returns the highest stateNumber that SaveLogHistory has been given, or 0.
-func FindLastStateNumber(fileSystem vfs.FS, logPath string) (lastNumber uint64, err error) {
+// FindInstalledStateNumber corrects the loggedNumber of a log that may have lost writes, or gained another log's. It
+// returns the highest number that SaveLogHistory has been given, or loggedNumber if that is higher and exists.
+func FindInstalledStateNumber(fileSystem vfs.FS, logPath string, loggedNumber uint64) (uint64, error) {
 	names, err := fileSystem.List(fileSystem.PathDir(logPath))
+	var stateNumbers []uint64
 	for _, name := range names {
-		stateNumber, _ := strconv.ParseUint(strings.TrimPrefix(name, statePrefix), 10, 64)
-		if _, err := fileSystem.Stat(getHistoryPath(fileSystem, logPath, stateNumber)); err == nil {
-			lastNumber = max(lastNumber, stateNumber)
+		stateNumber, err := strconv.ParseUint(strings.TrimPrefix(name, statePrefix), 10, 64)
+		if err != nil {
+			continue
+		}
+		_, err = fileSystem.Stat(getHistoryPath(fileSystem, logPath, stateNumber))
+		if err == nil || stateNumber == loggedNumber {
+			stateNumbers = append(stateNumbers, stateNumber)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return 0, err
 		}
 	}
-	return lastNumber, err
+	if len(stateNumbers) == 0 {
+		return loggedNumber, err
+	}
+	return slices.Max(stateNumbers), err
 }

@@ -37,6 +37,13 @@ func TestAttachStateMachine_RebuildsALostLogFromTheInstalledStateMachine(t *test
 	require.True(t, proto.Equal(history.CopyUpTo(7), contents.History), "%v", contents.History)
 }
 
+func TestOpen_FindsTheStateMachineBesideTheLogOfAnEarlierReplica(t *testing.T) {
+	disk := vfs.NewMem()
+	attachStateMachine(t, openLog(t, disk), Applied{})
+	require.NoError(t, openLog(t, disk).Save(Write{State: &pb.ReplicaState{StateNumber: 2}}))
+	require.Zero(t, openLog(t, disk).GetState().StateNumber)
+}
+
 // The log has entries 3 and 4, of term 2. The state machine has no copy of the history.
 func TestAttachStateMachine_ComparesTermsAsWellAsIndexes(t *testing.T) {
 	for _, test := range []struct {

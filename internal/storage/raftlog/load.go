@@ -38,11 +38,10 @@ func (l *Log) load() error {
 		l.isEndUnknown = true
 	}
 	if l.state.RaftId == 0 { // A lost write may have installed another state machine.
-		stateNumber, err := datadir.FindLastStateNumber(l.fs, l.directory)
+		l.state.StateNumber, err = datadir.FindInstalledStateNumber(l.fs, l.directory, l.state.StateNumber)
 		if err != nil {
 			return err
 		}
-		l.state.StateNumber = max(l.state.StateNumber, stateNumber)
 	}
 	return datadir.WrapIOError("writing the Raft log", l.createEnd())
 }
