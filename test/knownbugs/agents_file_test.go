@@ -12,7 +12,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
+	"outstep/test/fixtures/knownbug"
 )
+
+// submitAgentsFile submits run "town" with a file whose columns are id and job.
+func (c *testCluster) submitAgentsFile(name string, contents []byte) commandResult {
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.directory, name), contents, 0o600))
+	return c.tryCommand("submit", c.writeScenario("town", object{
+		"agents": object{"file": name, "positions": "random", "columns": object{"private": []string{"job"}}},
+		"steps":  1, "model": object{"kind": "http", "url": cluster.ModelURL},
+	}))
+}
 
 func TestAgentsFileIsReadCorrectlyOrRefused(t *testing.T) {
 	for name, contents := range map[string]string{
@@ -22,11 +32,7 @@ func TestAgentsFileIsReadCorrectlyOrRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startServers(t, cluster.Config{})
-			require.NoError(t, os.WriteFile(filepath.Join(c.directory, name), []byte(contents), 0o600))
-			result := c.tryCommand("submit", c.writeScenario("town", object{
-				"agents": object{"file": name, "positions": "random", "columns": object{"private": []string{"job"}}},
-				"steps":  1, "model": object{"kind": "http", "url": cluster.ModelURL},
-			}))
+			result := c.submitAgentsFile(name, []byte(contents))
 			var ids []string
 			isRefused := result.exitCode == exitBadInput && strings.Contains(result.stderr, name)
 			if !isRefused {
@@ -37,4 +43,14 @@ func TestAgentsFileIsReadCorrectlyOrRefused(t *testing.T) {
 			require.True(t, isRefused || slices.Equal(ids, []string{"ada", "bo"}), "%q", ids)
 		})
 	}
+}
+
+func TestAgentsFileInTwoEncodingsIsRefused(t *testing.T) {
+	c := startServers(t, cluster.Config{})
+	contents := []byte{0xff, 0xfe}
+	for _, character := range []byte("id,job\nada,baker") {
+		contents = append(contents, character, 0) // UTF-16
+	}
+	result := c.submitAgentsFile("agents.csv", append(contents, "\nbo,smith"...))
+	require.Equal(knownbug.ExpectFailure(t), exitBadInput, result.exitCode, result.stdout+result.stderr)
 }

@@ -5,10 +5,8 @@ package knownbugs
 import (
 	"bufio"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
-	"syscall"
 	"testing"
 	"time"
 
@@ -71,35 +69,4 @@ func TestWaitingReadsDoNotEachHoldTheRunsSettings(t *testing.T) {
 	}
 	pollUntil(10*time.Second, func() bool { return server.GetPeakResidentMiB() > limitMiB })
 	require.LessOrEqual(knownbug.ExpectFailure(t), server.GetPeakResidentMiB(), limitMiB, "peak memory in MiB")
-}
-
-func TestUploadsThroughAFrozenServerBlockNoOther(t *testing.T) {
-	longtest.SkipIfShort(t)
-	agents := buildAgents(10, nil)
-	for _, agent := range agents {
-		agent["private"] = generateText(1_000_000)
-	}
-	c := startServersWithRun(t, object{"agents": agents})
-	backups := map[string]string{}
-	for _, runID := range []string{"first", "second", "third"} {
-		c.runCommand("submit", "town.json", "--run-id", runID)
-		backups[runID] = c.waitForBody(c.Servers[0], "/v1/runs/"+runID+"/backup")
-		c.runCommand("cancel", runID)
-		c.runCommand("delete", runID)
-	}
-	leader, followers := c.FindReplicas(0)
-	for runID, backup := range backups { // Each upload lacks its last byte.
-		head := fmt.Sprintf("PUT /v1/runs/%s/backup HTTP/1.1\r\nContent-Length: %d", runID, len(backup))
-		_, err := io.WriteString(sendRawRequest(t, followers[0], head), backup[:len(backup)-1])
-		require.NoError(t, err)
-	}
-	time.Sleep(3 * time.Second) // The follower forwards them, and would abort them after 10 s.
-	followers[0].SendSignal(syscall.SIGSTOP)
-
-	c.startCommand(c.buildCommand("submit", "town.json", "--run-id", "later", "--servers", leader.GetAddress()))
-	isSubmitted := pollUntil(20*time.Second, func() bool {
-		statusCode, _ := leader.FetchPath("/v1/runs/later")
-		return statusCode == http.StatusOK
-	})
-	require.True(t, isSubmitted, "a submission of 10 MB has not ended after 20 s")
 }

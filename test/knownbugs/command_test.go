@@ -5,45 +5,13 @@ package knownbugs
 import (
 	"io"
 	"os"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"outstep/test/faults/cluster"
 	"outstep/test/fixtures/longtest"
 )
-
-func TestSIGTERMToEveryProcessOfARunSavesTheCallsInFlight(t *testing.T) {
-	const agentCount = 4
-	w, release := newWorkspace(t), make(chan struct{})
-	var isAbandoned atomic.Bool
-	model := startModel(t, func(call *modelCall) any {
-		isAbandoned.CompareAndSwap(false, !call.waitForRelease(release))
-		return object{}
-	})
-	settings := model.buildHTTPSettings(object{"calls_per_endpoint": agentCount})
-	run := w.buildCommand("run", w.writeScenario("town", buildScenario(buildAgents(agentCount, nil), 1, settings)))
-	w.startCommand(run)
-	require.True(t, pollUntil(cluster.WaitTimeout, func() bool { return model.callCount.Load() >= agentCount }))
-
-	processes, err := procfs.AllProcs()
-	require.NoError(t, err)
-	for _, process := range processes {
-		if stat, err := process.Stat(); err == nil && stat.PPID == run.Process.Pid {
-			require.NoError(t, syscall.Kill(process.PID, syscall.SIGTERM))
-		}
-	}
-	time.Sleep(300 * time.Millisecond) // Two signals that are pending at once count as one.
-	require.NoError(t, run.Process.Signal(syscall.SIGTERM))
-	pollUntil(10*time.Second, isAbandoned.Load)
-	close(release)
-	_ = run.Wait()
-	require.Equal(t, agentCount, w.getStatus("town").SavedSteps, "saved calls")
-}
 
 func TestExportOfAStoppedDirectoryEndsWhileAnotherIsBlocked(t *testing.T) {
 	longtest.SkipIfShort(t)

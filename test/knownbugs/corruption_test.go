@@ -81,7 +81,7 @@ func TestReplicaServesNoWrongContentUnderValidChecksums(t *testing.T) {
 		}
 	}
 	require.NoError(t, errors.Join(iterator.Close(), database.Flush(), database.Close()))
-	c.startProcesses(server)
+	server.Start() // Its first scrub begins after 10 s.
 	var actual string
 	pollUntil(10*time.Second, func() bool {
 		actual = c.waitForBody(server, path)

@@ -67,3 +67,17 @@ func TestRunAdvancesWhenTheCoordinatorReceivesOnlySmallPackets(t *testing.T) {
 	c.runCommand("wait", "town")
 	require.True(knownbug.ExpectFailure(t), hasAdvanced, "step 20 was not called in 20 s of the fault")
 }
+
+func TestStatusReportsABrokenLinkBetweenTheFollowers(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c := startServers(t, cluster.Config{})
+	leader, followers := c.FindReplicas(0)
+	c.Partition(followers[0], followers[1])
+	time.Sleep(5 * time.Second) // The followers notice the silence.
+	var result commandResult
+	isHealthy := pollUntil(cluster.WaitTimeout, func() bool {
+		result = c.tryCommand("cluster", "status", "--servers", leader.GetAddress())
+		return result.exitCode == 0
+	})
+	require.False(knownbug.ExpectFailure(t), isHealthy, result.stdout)
+}

@@ -208,3 +208,17 @@ func TestNoCallReachesAnEndpointDuringItsRetryAfter(t *testing.T) {
 	service.serveCalls(39 * time.Second)
 	require.Zero(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_REJECTED], "calls after the first 5 s")
 }
+
+func TestAWaitingTaskIsNoEvidenceOfAHang(t *testing.T) {
+	service := newServiceWithoutRuns(t, 4, 5)
+	service.addColdRun(400, 1000, buildModelAt("a"))
+	slowdownTime := service.now + 10*time.Second
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if start.Worker == 1 && service.now >= slowdownTime {
+			return 14 * time.Second, &pb.CallReport{}
+		}
+		return 200 * time.Millisecond, &pb.CallReport{}
+	}
+	service.serveCalls(30 * time.Second)
+	require.Zero(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_CANCELED], "canceled calls")
+}

@@ -56,3 +56,18 @@ func TestPlanner_HealsAroundAServerThatNoOtherReaches(t *testing.T) {
 	c.advanceTime(10 * testHealingDelay)
 	require.Equal(knownbug.ExpectFailure(t), []uint64{1, 2, 4}, c.groups[0].voters)
 }
+
+func TestCore_RecoverCluster_KeepsADecommissionThatTheSurvivorsMissed(t *testing.T) {
+	c := startCluster(t, 5, 1, 3)
+	c.stopNodes(3, 4, 5)
+	c.advanceTime(2 * time.Second)
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{4}}))
+	c.advanceTime(5 * time.Second)
+	require.True(t, isRemoved(findServer(c.stored, 4)))
+	c.stopNodes(1, 2)
+	c.startNodes(3, 4, 5)
+	c.advanceTime(stableUptime)
+	_, err := c.nodes[3].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{1, 2}})
+	require.NoError(t, err)
+	require.NotContains(knownbug.ExpectFailure(t), c.nodes[3].core.GetMap().Shards[0].NodeIds, uint64(4))
+}
