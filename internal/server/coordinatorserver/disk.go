@@ -19,7 +19,7 @@ func (driver *driver) monitorServers() {
 	for isFirst := true; isFirst || contexts.Sleep(driver.ctx, statusPollInterval); isFirst = false {
 		statuses := queryAllNodes(driver, statusTimeout, driver.cluster.GetNodeStatus)
 		event := coordinator.DisksMeasured{Routing: driver.cluster.GetRouting(), Statuses: statuses}
-		driver.staging.measurement.Store(&event)
+		driver.staging.measurement.Store(new(event)) // a copy, since the loop sets QueueDelay
 		if isFirst { // Its read delays are those of the election, and do not indicate an overload.
 			continue
 		}
