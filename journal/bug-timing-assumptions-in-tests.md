@@ -1,4 +1,4 @@
-# Four tests failed when the machine was slow
+# Five tests failed when the machine was slow
 
 **Found.** A model tester of the test suite saw `make race` fail on unchanged code, and reproduced each failure with an injected delay.
 
@@ -10,6 +10,10 @@ that the second task requests its private value before the shared fetch ends; a 
 **Fix.** In that order, the tests wait for the direct session, run in virtual time, wait for the heartbeats to stop, and wait for a
 fetch that shows that the second task has joined. Their assertions and bounds are unchanged. `.ci/run` also ends its background
 simulation when a step fails.
+
+**A fifth.** `TestRelaysWithTLSCarryTheLargestRecordsAtTheFileLimit` timed out in 1 of 4 runs under load. Its setup waited for 5 sessions
+on every server, but the coordinator's keeps each of 90 with a probability of 4.8%, so the wait usually had to end before the workers
+moved. It now waits for all 90 sessions, with 20 on each of two servers.
 
 **Remaining.** The tests of `internal/worker` and `internal/rpc/routing` use real leases of 2 s and real probe timeouts, and can fail
 on a machine that starves them for that long.

@@ -46,9 +46,15 @@ func TestRelaysWithTLSCarryTheLargestRecordsAtTheFileLimit(t *testing.T) {
 			assert.NoError(t, worker.Run(ctx, worker.Config{Servers: addresses, SlotCount: 1, Security: security}))
 		})
 	}
-	for _, address := range addresses {
-		waitUntil(t, "each server has 5 sessions", func() bool { return fetchSessionCount(t, address, security) >= 5 })
-	}
+	// The coordinator's server begins with every session, and keeps about 4 of them at random.
+	waitUntil(t, "all workers have a session, and two servers have 20 each", func() bool {
+		var counts []int
+		for _, address := range addresses {
+			counts = append(counts, fetchSessionCount(t, address, security))
+		}
+		slices.Sort(counts)
+		return counts[1] >= 20 && counts[0]+counts[1]+counts[2] >= workerCount
+	})
 
 	// The record of a0 is small enough for its session's messages.
 	buildValue := func(agent, step int) []byte {
