@@ -146,6 +146,11 @@ func (run *localRun) prepareRun(ctx context.Context) (*api.RunStatus, error) {
 		}
 		model.Urls = run.cluster.GetStubURLs()
 	}
+	if run.From != nil && run.From.Reuse { // Lookups begin at once, and skip the leading steps of a running origin.
+		if err := run.pauseOtherRuns(ctx); err != nil {
+			return nil, err
+		}
+	}
 	submitted, err := run.submitRun(ctx, run.client)
 	if err != nil {
 		return nil, err

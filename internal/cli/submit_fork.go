@@ -21,6 +21,8 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	origin, isNew, err := submission.findSnapshotSource(ctx, cluster)
 	if err == nil && isNew && submission.From.Reuse {
 		err = submission.checkReuse(ctx, cluster, origin)
+	} else if err == nil && submission.From.Reuse {
+		err = submission.reportEndOfReuse(ctx, cluster)
 	}
 	if err != nil {
 		return err
@@ -110,6 +112,20 @@ func (submission *submission) findSnapshotSource(
 		return nil, isNew, newInputError("from.step is %d, but run %q has snapshots only for steps %d to %d",
 			from.Step, origin.ID, origin.FirstStep, origin.MinStep)
 	}
+}
+
+// reportEndOfReuse tells the user of an existing fork if its origin now has another model.
+func (submission *submission) reportEndOfReuse(ctx context.Context, cluster *client.Client) error {
+	originSpec, err := cluster.GetSpec(ctx, api.RunReference{ID: submission.From.Run})
+	if client.HasCode(err, api.CodeNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := settings.CheckSameModel(submission.Spec, originSpec); err != nil {
+		submission.command.PrintErrf("Reuse has ended, so each further step is a call: %s.\n", escapeText(err.Error()))
+	}
+	return nil
 }
 
 // checkReuse refuses another model, and reports the steps that will be calls whatever their input.

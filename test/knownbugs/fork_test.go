@@ -30,7 +30,7 @@ func TestReuseCopiesTheLeadingStepsOfACanceledOrigin(t *testing.T) {
 	c.runCommand("cancel", "town")
 	edits := c.writeJSONLines("edits.jsonl", object{"id": "a0", "remove": true})
 	c.completeRun("fork", buildFork(object{"run": "town", "step": 0, "edits": edits, "reuse": true}, 5, settings))
-	require.Zero(knownbug.ExpectFailure(t), forkCallCount.Load(), "calls for steps that the origin has saved")
+	require.Zero(t, forkCallCount.Load(), "calls for steps that the origin has saved")
 }
 
 func TestReuseDoesNotEndSilentlyAtTheOriginsModelChange(t *testing.T) {
@@ -43,8 +43,9 @@ func TestReuseDoesNotEndSilentlyAtTheOriginsModelChange(t *testing.T) {
 	model.callCount.Store(0)
 	result := c.tryCommand("submit", "fork.json", "--set", "steps=8")
 	c.runCommand("wait", "fork")
-	require.True(knownbug.ExpectFailure(t), model.callCount.Load() == 0 || strings.Contains(result.stderr, "reuse"),
+	require.True(t, model.callCount.Load() == 0 || strings.Contains(result.stderr, "reuse"),
 		"the fork made %d calls without a warning", model.callCount.Load())
+	require.Zero(knownbug.ExpectFailure(t), model.callCount.Load(), "calls for steps of the fork's own model")
 }
 
 func TestForkOfAForkCanUndoAWake(t *testing.T) {

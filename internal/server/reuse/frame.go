@@ -18,8 +18,10 @@ type frame struct {
 	calls  map[world.AgentIndex]*call
 	// attributes is indexed like states, or nil if no state has any.
 	attributes []world.Attributes
-	params     string
-	totals     world.Counters
+	// absentStates is empty unless the origin is canceled.
+	absentStates []absentState
+	params       string
+	totals       world.Counters
 	// getEntries returns the saved states in order of their keys. Its first call sorts them.
 	getEntries func() []entry
 	bytes      int

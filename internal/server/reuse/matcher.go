@@ -189,8 +189,13 @@ func (matcher *matcher) extendWindow(
 	}
 	// Above min_step, a scan of an advancing run can return a call without one of its neighbors.
 	availableStep := world.Step(current.progress.GetMinStep())
+	isCanceled := batch.Origin.GetState() == pb.RunState_RUN_STATE_CANCELED
 	if batch.IsOriginPaused {
 		availableStep = world.Step(current.progress.GetMaxStep())
+	} else if isCanceled {
+		// Up to the skew limit, every message, total and travel in an input was declared by min_step.
+		availableStep += batch.Origin.GetSpec().GetRules().GetSkewLimit()
+		availableStep = min(availableStep, world.Step(current.progress.GetMaxStep()))
 	}
 	if availableStep < batch.Lookups[0].Step {
 		return 0, nil
@@ -202,6 +207,10 @@ func (matcher *matcher) extendWindow(
 			return 0, err
 		}
 		matcher.window = newWindow(batch, ids, matcher.windowBytes)
+		if isCanceled { // The window needs a state of every agent.
+			firstStep := min(matcher.window.firstStep, world.Step(current.progress.GetMinStep()))
+			matcher.window.firstStep, matcher.window.lastStep = firstStep, firstStep-1
+		}
 	}
 	window, requiredStep := matcher.window, min(highestStep, availableStep)
 	window.history = current

@@ -48,6 +48,7 @@ type cursor struct {
 	public, private *version
 	attributes      world.Attributes
 	inboxCursor     world.MessageKey
+	mayTravel       bool
 }
 
 // call is a step of the origin that is not idle.
@@ -109,7 +110,7 @@ func (window *window) readSteps(ctx context.Context, reader Reader, origin *pb.R
 			if record.Step > targetStep || window.isFull() {
 				return errScanStopped
 			}
-			currentStep, currentFrame = record.Step, window.addFrame(record.Step, origin.GetSpec())
+			currentStep, currentFrame = record.Step, window.addFrame(record.Step, origin)
 		}
 		cursor := &window.cursors[record.Agent]
 		if record.Step > window.firstStep && (cursor.public == nil || cursor.clock+1 != record.Step) {
@@ -130,12 +131,12 @@ func (window *window) readSteps(ctx context.Context, reader Reader, origin *pb.R
 }
 
 // addFrame precedes the first record of step. It returns nil if the fork has passed that step.
-func (window *window) addFrame(step world.Step, spec *pb.RunSpec) *frame {
+func (window *window) addFrame(step world.Step, origin *pb.Run) *frame {
 	if step <= window.lowestClock {
 		return nil
 	}
 	added := newFrame(window.rules, len(window.cursors))
-	added.params = spec.FindParams(step)
+	added.params = origin.GetSpec().FindParams(step)
 	for agent := range window.cursors {
 		if cursor := &window.cursors[agent]; cursor.clock >= step-1 {
 			cursor.position, cursor.path = cursor.path.Follow(cursor.position, step-1-cursor.step)
@@ -147,10 +148,15 @@ func (window *window) addFrame(step world.Step, spec *pb.RunSpec) *frame {
 			if cursor.attributes != nil {
 				added.attributes[agent] = cursor.attributes
 			}
+		} else if origin.GetState() == pb.RunState_RUN_STATE_CANCELED {
+			added.absentStates = append(added.absentStates, absentState{
+				lastPosition: cursor.position, maxDistance: window.rules.MaxSpeed * int64(step-1-cursor.step),
+				isUnbounded: cursor.mayTravel || cursor.public == nil,
+			})
 		}
 	}
 	window.frames[step] = added
-	window.chargeFrame(added, frameAgentBytes*len(window.cursors))
+	window.chargeFrame(added, frameAgentBytes*(len(window.cursors)+len(added.absentStates)))
 	return added
 }
 
@@ -164,6 +170,9 @@ func (window *window) addRecord(current *frame, record *world.Record, encoded []
 	inputPrivate, inboxCursor, isSelfContained := cursor.private, cursor.inboxCursor, isFirst || !record.IsSpan()
 	if isSelfContained && !bytes.Equal(cursor.attributes, record.Attributes) {
 		cursor.attributes = bytes.Clone(record.Attributes)
+	}
+	if isSelfContained {
+		cursor.mayTravel = len(record.Idle.Path) > 0 && declaresTravel(window.rules, record)
 	}
 	if isSelfContained || !record.Idle.NeverWakes() {
 		cursor.inboxCursor = record.GetInboxCursor(window.originFirstStep, window.rules.Lookahead)
