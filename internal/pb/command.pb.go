@@ -364,8 +364,10 @@ type RecordBatch struct {
 	Generation uint64 `protobuf:"fixed64,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// In a response of GetRecord, the replica's Progress.reopening_number.
 	ReopeningNumber uint64 `protobuf:"varint,4,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a response of ScanRecords, the latest generation that may have saved a selected record on the shard, or 0.
+	LastWriter    uint64 `protobuf:"fixed64,5,opt,name=last_writer,json=lastWriter,proto3" json:"last_writer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordBatch) Reset() {
@@ -422,6 +424,13 @@ func (x *RecordBatch) GetGeneration() uint64 {
 func (x *RecordBatch) GetReopeningNumber() uint64 {
 	if x != nil {
 		return x.ReopeningNumber
+	}
+	return 0
+}
+
+func (x *RecordBatch) GetLastWriter() uint64 {
+	if x != nil {
+		return x.LastWriter
 	}
 	return 0
 }
@@ -1059,14 +1068,16 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12*\n" +
 	"\x06ledger\x18\x02 \x01(\v2\x12.outstep.v1.LedgerR\x06ledger\"@\n" +
 	"\vSaveRecords\x121\n" +
-	"\abatches\x18\x01 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\"\x8b\x01\n" +
+	"\abatches\x18\x01 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\"\xac\x01\n" +
 	"\vRecordBatch\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x06R\n" +
 	"generation\x12)\n" +
-	"\x10reopening_number\x18\x04 \x01(\x04R\x0freopeningNumber\"\x81\x01\n" +
+	"\x10reopening_number\x18\x04 \x01(\x04R\x0freopeningNumber\x12\x1f\n" +
+	"\vlast_writer\x18\x05 \x01(\x06R\n" +
+	"lastWriter\"\x81\x01\n" +
 	"\tCreateRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1f\n" +
 	"\vagent_count\x18\x02 \x01(\x05R\n" +

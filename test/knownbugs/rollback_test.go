@@ -99,7 +99,7 @@ func TestScansOfTwoHistoriesHaveDifferentHistoryIDs(t *testing.T) {
 		historyIDs, bodies = append(historyIDs, response.Header.Get("Outstep-History")), append(bodies, string(body))
 	})
 	require.NotEqual(t, bodies[0], bodies[1])
-	require.NotEqual(knownbug.ExpectFailure(t), historyIDs[0], historyIDs[1])
+	require.NotEqual(t, historyIDs[0], historyIDs[1])
 }
 
 func TestMixedHistoriesStayUnreadableWhileAShardIsDown(t *testing.T) {
@@ -115,6 +115,8 @@ func TestMixedHistoriesStayUnreadableWhileAShardIsDown(t *testing.T) {
 	require.Equal(t, http.StatusConflict, pollStatusCode(c.Servers[0], path))
 
 	cluster.Kill(c.Servers[3:]...)
+	cluster.Kill(c.Servers[0]) // It remembers the refusal only in memory.
+	c.Servers[0].Start()
 	isServed := pollUntil(cluster.WaitTimeout, func() bool {
 		statusCode, _ := c.Servers[0].FetchPath(path)
 		return statusCode == http.StatusOK

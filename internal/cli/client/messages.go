@@ -61,7 +61,7 @@ func (client *Client) ScanUndeliveredMessages(
 	scan.readBody = func(body io.Reader) error {
 		history := scan.responseHeader.Get(api.HistoryHeader)
 		firstHistory = cmp.Or(firstHistory, history)
-		if history != firstHistory {
+		if !api.IsSameHistory(firstHistory, history) {
 			return permanentError{errRewound}
 		}
 		for decoder, index := jsontext.NewDecoder(body), 0; ; index++ {

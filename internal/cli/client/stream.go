@@ -24,7 +24,7 @@ const (
 	readBufferBytes = 64 << 10
 )
 
-var errRewound = errors.New("the run was rewound during the scan, or its disks were restored")
+var errRewound = errors.New("the run was rewound during the scan, or may have lost steps and saved them again")
 
 // scanStream passes one part of a scan from the goroutine in download to the one that calls readRecord.
 type scanStream struct {
@@ -81,7 +81,7 @@ func (stream *scanStream) download(ctx context.Context, client *Client, run api.
 		defer setBody()
 		history := scan.responseHeader.Get(api.HistoryHeader)
 		stream.history.CompareAndSwap(nil, &history)
-		if *stream.history.Load() != history {
+		if !api.IsSameHistory(*stream.history.Load(), history) {
 			return permanentError{errRewound}
 		}
 		if scan.responseHeader.Get("Content-Encoding") == "zstd" {

@@ -1,10 +1,31 @@
 package api
 
-import "outstep/internal/world"
+import (
+	"fmt"
 
-// HistoryHeader is in the response to a scan. Its value changes when the run is rewound, and
-// without AllowUnsaved also when a restore of the disks has replaced a selected step.
+	"outstep/internal/world"
+)
+
+// HistoryHeader is in the response to a scan. Its value changes when the run is rewound, or a restore of the disks may
+// have replaced a selected step. If not every agent has saved the last step, a failover counts as such a restore.
 const HistoryHeader = "Outstep-History"
+
+const rewindIDLength = 16
+
+// FormatHistoryID returns a value of HistoryHeader. It omits a lastWriter that the lineage has dropped for its age.
+func FormatHistoryID(rewindGeneration, lastWriter uint64, isWriterDropped bool) string {
+	id := fmt.Sprintf("%016x%016x", rewindGeneration, lastWriter)
+	if isWriterDropped {
+		return id[:rewindIDLength]
+	}
+	return id
+}
+
+// IsSameHistory compares two values of HistoryHeader for one selection. A generation that had replaced a selected step
+// between the two responses would be among the latest, so a value without a writer shows that none has.
+func IsSameHistory(a, b string) bool {
+	return a == b || min(len(a), len(b)) == rewindIDLength && a[:rewindIDLength] == b[:rewindIDLength]
+}
 
 // CompressionWindowBytes is the Zstandard window of a compressed scan.
 const CompressionWindowBytes = 256 << 10

@@ -21,7 +21,7 @@ import (
 const idsPerBlock = backupfile.TargetBlockBytes / world.MaxIDBytes
 
 var errHistoryChanged = status.Error(codes.Unavailable,
-	"the run was rewound, extended or continued under another coordinator during the backup")
+	"the run was rewound, extended, or continued under another model or leader during the backup")
 
 // Source is the part of query.Cluster that a backup reads.
 type Source interface {
@@ -138,15 +138,36 @@ func buildTrailer(
 		return nil, err
 	}
 	if run.GetRewindGeneration() != earlierRun.GetRewindGeneration() || mayHaveForked(earlierShards, shards) ||
-		run.GetSpec().GetSteps() != earlierRun.GetSpec().GetSteps() {
+		run.GetSpec().GetSteps() != earlierRun.GetSpec().GetSteps() ||
+		len(run.GetModelChanges()) != len(earlierRun.GetModelChanges()) {
+		return nil, errHistoryChanged
+	}
+	wasRunning := slices.Contains([]pb.RunState{earlierRun.GetState(), run.GetState()}, pb.RunState_RUN_STATE_RUNNING)
+	if mayHaveForkedAtReopening(earlierShards, shards, wasRunning) {
 		return nil, errHistoryChanged
 	}
 	return &pb.BackupTrailer{Run: redactRun(run), Progress: pb.SumProgress(shards)}, nil
 }
 
-// mayHaveForked reports whether a key can have had two different records between the two readings. A shard that loses
-// a step is sealed, and saves that step again only in another generation. So the history is the same if each shard's
-// lineage still has its earlier generation, and no generation that began meanwhile has saved a record.
+// mayHaveForkedAtReopening is mayHaveForked within one generation. A shard is reopened even if it has lost steps that
+// the coordinator had not seen yet. All of those are above the reopening's min_step.
+func mayHaveForkedAtReopening(earlierShards, laterShards []*pb.Progress, wasRunning bool) bool {
+	lastReadStep := pb.SumProgress(earlierShards).GetMaxStep()
+	for shard, later := range laterShards {
+		earlier := earlierShards[shard]
+		mayHaveSaved, number := wasRunning || later.GetSavedSteps() != earlier.GetSavedSteps(), earlier.ReopeningNumber
+		for _, generation := range later.GetLineage().GetGenerations() {
+			isReopened := generation.GetId() == earlier.GetGeneration() && generation.GetReopeningNumber() != number
+			if isReopened && mayHaveSaved && generation.FindReopeningAfter(shard, number).GetMinStep() < lastReadStep {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayHaveForked reports whether a key can have had records of two generations between the two readings. It has not if
+// each shard's lineage still has its earlier generation, and no generation that began meanwhile has saved a record.
 func mayHaveForked(earlierShards, laterShards []*pb.Progress) bool {
 	isKnown := map[uint64]bool{}
 	for _, shard := range earlierShards {

@@ -75,7 +75,15 @@ func (handler *handler) serveUndeliveredMessages(writer http.ResponseWriter, req
 			_, err := io.WriteString(output, "\n")
 			return err
 		})
-		return explainScanError(err, step)
+		if err != nil {
+			return explainScanError(err, step)
+		}
+		// Each page is a separate read, so only a second comparison shows that all are of one history.
+		finalID, err := handler.Cluster.GetHistoryID(ctx, run, api.Selection{LastStep: step})
+		if err == nil && !api.IsSameHistory(historyID, finalID) {
+			return newError(api.CodeUnavailable, "the run saved steps up to %d again during the read", step)
+		}
+		return err
 	}
 	bufferBytes := messagePageBytes + scannedAgentBytes*len(ids)
 	return handler.writeStream(writer, request, run, bufferBytes, "application/x-ndjson", writeLines)

@@ -27,7 +27,7 @@ const (
 
 var (
 	errScanEnded      = errors.New("the replica has sent every record")
-	errScanRewound    = status.Error(codes.Unavailable, "the run was rewound during the scan")
+	errScanRewound    = status.Error(codes.Unavailable, "the run was rewound or saved steps again during the scan")
 	errScanSuperseded = status.Error(codes.Unavailable, "another replica answered first")
 )
 
@@ -43,6 +43,8 @@ type scanCursor struct {
 	// maxBatchBytes is the size above which a batch ends the stream with errBatchTooLarge.
 	maxBatchBytes int
 	stream        *scanStream
+	// history is that of the first stream with a batch.
+	history *scanHistory
 	// sources is shared by the cursors of one scan.
 	sources recordSources
 }
@@ -88,7 +90,7 @@ func (cursor *scanCursor) replaceStream(ctx context.Context, cause error, failur
 // checkOpenedCursors compares the histories, and sees each replica at least as far as its stream has. An
 // inconsistency takes precedence over openErr, which it may explain.
 func checkOpenedCursors(ctx context.Context, openErr error, opened ...*scanCursor) error {
-	if status.Code(openErr) == codes.Unavailable {
+	if status.Code(openErr) == codes.Unavailable && !errors.Is(openErr, errScanRewound) {
 		return openErr
 	}
 	for _, cursor := range opened {
@@ -139,19 +141,23 @@ func (cursor *scanCursor) openStream(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if cursor.stream != nil && cursor.stream.rewindGeneration != stream.rewindGeneration {
+	cursor.history = cmp.Or(cursor.history, stream.history)
+	if stream.history != nil && *stream.history != *cursor.history {
 		return errScanRewound
 	}
 	cursor.stream = stream
 	return nil
 }
 
-// dropBatches frees the memory of a canceled stream, and keeps its history for openStream.
+// dropBatches frees the memory of a canceled stream.
 func (cursor *scanCursor) dropBatches() {
 	if cursor.stream != nil {
-		cursor.stream = &scanStream{rewindGeneration: cursor.stream.rewindGeneration}
+		cursor.stream = &scanStream{}
 	}
 }
+
+// scanHistory identifies the history from which batches come.
+type scanHistory struct{ rewindGeneration, lastWriter uint64 }
 
 // scanStream is one scan of one replica.
 type scanStream struct {
@@ -162,8 +168,8 @@ type scanStream struct {
 	err     error
 	// batch is the unread part of the current batch.
 	batch []byte
-	// rewindGeneration identifies the history from which the batches come.
-	rewindGeneration uint64
+	// history is nil until the first batch.
+	history *scanHistory
 }
 
 func startScanStream(
@@ -195,7 +201,7 @@ func (stream *scanStream) receiveBatch(ctx context.Context, timeout time.Duratio
 		if !isOpen {
 			return stream.err
 		}
-		stream.batch, stream.rewindGeneration = batch.GetRecords(), batch.GetGeneration()
+		stream.batch, stream.history = batch.GetRecords(), &scanHistory{batch.GetGeneration(), batch.GetLastWriter()}
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -30,9 +29,11 @@ const (
 	leaderlessTimeout = 5 * fallbackDelay
 )
 
-// checkedHistory is a comparison that found no inconsistency.
+// checkedHistory is the latest comparison of a run's shards.
 type checkedHistory struct {
-	conditions historyConditions
+	// If isInconsistent, the other fields are unset, and no comparison may omit a shard.
+	isInconsistent bool
+	conditions     historyConditions
 	// openings has an entry for each shard that answered.
 	openings map[int]pb.Opening
 }
@@ -99,7 +100,8 @@ func (cluster *Cluster) getHistoryConditions(run *pb.Run) historyConditions {
 func (cluster *Cluster) compareReplicas(
 	ctx context.Context, run *pb.Run, sources recordSources,
 ) (map[int]pb.Opening, error) {
-	checked := checkedHistory{cluster.getHistoryConditions(run), map[int]pb.Opening{}}
+	checked := checkedHistory{conditions: cluster.getHistoryConditions(run), openings: map[int]pb.Opening{}}
+	previous, _ := cluster.histories.Get(world.RunUID(run.GetUid()))
 	shards := map[int]*pb.Progress{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -107,7 +109,7 @@ func (cluster *Cluster) compareReplicas(
 		group.Go(func() error {
 			progress, err := cluster.readStaleLineage(ctx, shard, run, sources[shard])
 			switch code := status.Code(err); {
-			case code == codes.Unavailable && !cluster.hasLeader(shard):
+			case code == codes.Unavailable && !cluster.hasLeader(shard) && !previous.isInconsistent:
 				return nil
 			case code != codes.OK && code != codes.NotFound:
 				return err
@@ -157,19 +159,18 @@ func (cluster *Cluster) readStaleLineage(
 // scan. Besides a rewind, the cause may be a restore of all shards, which leaves them consistent on another branch.
 // Each branch begins with a generation, and one that began at or above the last step has saved no selected record.
 func (cluster *Cluster) GetHistoryID(ctx context.Context, run *pb.Run, selection api.Selection) (string, error) {
+	progress, err := cluster.GetShardLineage(ctx, 0, world.RunUID(run.GetUid()))
+	if err != nil {
+		return "", err
+	}
 	var lastWriter uint64
-	if !selection.AllowUnsaved { // Otherwise each failover would change the value.
-		progress, err := cluster.GetShardLineage(ctx, 0, world.RunUID(run.GetUid()))
-		if err != nil {
-			return "", err
-		}
-		for _, generation := range progress.GetLineage().GetGenerations() {
-			if world.Step(generation.GetMinStep()) < selection.LastStep {
-				lastWriter = generation.GetId()
-			}
+	for _, generation := range progress.GetLineage().GetGenerations() {
+		if world.Step(generation.GetMinStep()) < selection.LastStep {
+			lastWriter = generation.GetId()
 		}
 	}
-	return fmt.Sprintf("%016x%016x", run.GetRewindGeneration(), lastWriter), nil
+	isWriterDropped := lastWriter == 0 && progress.GetLineage().GetTruncated()
+	return api.FormatHistoryID(run.GetRewindGeneration(), lastWriter, isWriterDropped), nil
 }
 
 // readHistory returns each shard's progress, or nil for a shard that has lost the run.
@@ -179,8 +180,13 @@ func (cluster *Cluster) readHistory(
 	shards, inconsistency, err := CompareLineages(run.GetSpec(), func() ([]*pb.Progress, error) {
 		return cluster.readAllShards(ctx, run, progressOptions{includesLineage: true})
 	})
-	if inconsistency != nil || err != nil {
-		cluster.histories.Remove(world.RunUID(run.GetUid()))
+	uid := world.RunUID(run.GetUid())
+	switch previous, _ := cluster.histories.Peek(uid); {
+	case inconsistency != nil:
+		cluster.histories.Add(uid, checkedHistory{isInconsistent: true})
+	case previous.isInconsistent && err != nil: // Only a complete comparison ends the refusals.
+	case previous.isInconsistent || err != nil:
+		cluster.histories.Remove(uid)
 	}
 	return shards, inconsistency, err
 }

@@ -75,6 +75,7 @@ func restoreRun(
 		return nil, err
 	}
 	entry := buildRestoredEntry(trailer, progress)
+	revertLaterChanges(entry, original, trailer.GetProgress(), progress)
 	entry.OriginalUid, entry.Uid, entry.RestoreId = entry.GetSubmissionUID(), uid, request.GetRestoreId()
 	return catalog.PutRun(ctx, entry, request.GetCondition())
 }

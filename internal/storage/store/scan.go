@@ -56,10 +56,18 @@ func (store *Store) Scan(uid world.RunUID, request ScanRequest, send func(*pb.Re
 		if err := cmp.Or(run.validateSteps(request.FirstStep, request.LastStep), scan.selectAgents()); err != nil {
 			return err
 		}
+		var lastWriter uint64
 		sendBatch := func(records []byte) error {
-			return send(&pb.RecordBatch{RunUid: uint64(uid), Records: records, Generation: run.rewindGeneration})
+			return send(&pb.RecordBatch{
+				RunUid: uint64(uid), Records: records, Generation: run.rewindGeneration, LastWriter: lastWriter,
+			})
 		}
 		err := store.callLocked(func() error {
+			for _, generation := range run.published.lineage.GetGenerations() {
+				if generation.GetHasRecords() && world.Step(generation.GetMinStep()) < request.LastStep {
+					lastWriter = generation.GetId()
+				}
+			}
 			if !request.AllowUnsaved {
 				return run.checkSaved(world.AgentStep{Agent: AllAgents, Step: request.LastStep})
 			}
