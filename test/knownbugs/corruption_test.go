@@ -124,10 +124,12 @@ func TestReplicasRepairFlipsInDifferentTablesOfTheMessageIndex(t *testing.T) {
 	}
 	c.startProcesses(c.Servers...)
 	c.startCommand(c.buildCommand("cluster", "scrub", "--fast"))
+	for _, server := range c.Servers {
+		c.WaitUntil("the damage is repaired", func() bool {
+			return strings.Contains(server.ReadLog(), "repaired the replica")
+		})
+	}
 	isHealthy := func() bool { return c.tryCommand("cluster", "status").exitCode == 0 }
-	c.WaitUntil("the damage is found", func() bool {
-		return strings.Count(c.tryCommand("cluster", "status").stdout, ".sst is corrupt") >= len(c.Servers)
-	})
-	require.True(knownbug.ExpectFailure(t), pollUntil(10*time.Second, isHealthy),
+	require.True(t, pollUntil(10*time.Second, isHealthy),
 		c.tryCommand("cluster", "status").stdout)
 }

@@ -167,16 +167,26 @@ func (update *update) writeRecords(run *run, records []byte) error {
 // minSummarySavingBytes is how much smaller than its record a summary must be to be stored too.
 const minSummarySavingBytes = 1 << 10
 
+// appendStoredSummary appends nothing unless a record of encodedBytes has a summary in the store.
+func appendStoredSummary(buffer []byte, record *world.Record, encodedBytes int) []byte {
+	if encodedBytes <= minSummarySavingBytes {
+		return buffer
+	}
+	extended := appendSummary(buffer, record, record.Step)
+	if encodedBytes-(len(extended)-len(buffer)) < minSummarySavingBytes {
+		return extended[:len(buffer)]
+	}
+	return extended
+}
+
 // writeRecord adds a summary to a large record, so that FollowRun need not read it.
 func (update *update) writeRecord(uid world.RunUID, record *world.Record, encoded []byte) error {
 	var buffer [recordKeyBytes]byte
-	if len(encoded) > minSummarySavingBytes {
-		update.summary = appendSummary(update.summary[:0], record, record.Step)
-		if len(encoded)-len(update.summary) >= minSummarySavingBytes {
-			key := appendRecordKey(buffer[:0], prefixSummary, uid, record.AgentStep)
-			if err := update.batch.Set(key, update.summary, nil); err != nil {
-				return err
-			}
+	update.summary = appendStoredSummary(update.summary[:0], record, len(encoded))
+	if len(update.summary) > 0 {
+		key := appendRecordKey(buffer[:0], prefixSummary, uid, record.AgentStep)
+		if err := update.batch.Set(key, update.summary, nil); err != nil {
+			return err
 		}
 	}
 	update.store.writes.addRecord(uid, record, encoded)

@@ -496,13 +496,18 @@ func TestRepair_DoesNotWaitBehindAFailingCompaction(t *testing.T) {
 		require.NoError(t, errors.Join(store.database.Delete(key, pebble.NoSync), store.Flush()))
 	}
 	require.ErrorIs(t, verifyStore(store), datadir.ErrCorrupt)
+	// The peer also refuses the records from which the summaries would be derived, so the table stays damaged.
+	var prefixes []byte
 	readOnlyRecords := func(request *pb.PageRequest) (*pb.Page, error) {
-		if request.GetStart()[0] == prefixSummary {
+		isDeriving := bytes.HasSuffix(prefixes, []byte{prefixSummary})
+		prefixes = append(prefixes, request.GetStart()[0])
+		if isDeriving || request.GetStart()[0] == prefixSummary {
 			return nil, datadir.ErrCorrupt
 		}
 		return peer.ReadPage(request)
 	}
 	require.ErrorIs(t, store.Repair(t.Context(), []statemachine.PageReader{readOnlyRecords}), datadir.ErrCorrupt)
+	require.Equal(t, []byte{prefixSummary, prefixRecord, prefixRecord}, prefixes[:3])
 	requireRepair(t, store, peer)
 }
 

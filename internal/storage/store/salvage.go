@@ -124,6 +124,14 @@ func (s *salvager) readPage(section section) (*pb.Page, error) {
 		}
 		causes = errors.Join(causes, err)
 	}
+	if isDerivedPrefix(section.Start[0]) {
+		page, err := s.derivePage(section, derivedPageBytes)
+		lost, isLost := errors.AsType[lostSectionError](err)
+		if !isLost {
+			return page, err
+		}
+		causes = lost.causes
+	}
 	return nil, lostSectionError{section, causes}
 }
 
