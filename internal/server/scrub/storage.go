@@ -53,6 +53,9 @@ func (host HostStorage) ComputeChecksum(
 	}
 	startTime := time.Now()
 	checksum, err := local.ComputeChecksum(request.GetCursor(), request.GetMaxBytes())
+	if laterID, _ := handle.IdentifyStateMachine(); laterID != storeID && err == nil {
+		return nil, replica.ErrUnavailable // The checksum may cover a peer's content, which isCopy does not reflect.
+	}
 	return &pb.ChecksumResponse{
 		Checksum: checksum, ReadDuration: durationpb.New(time.Since(startTime)), StoreId: storeID, IsCopy: isCopy,
 	}, err

@@ -3,9 +3,13 @@ package replica
 import (
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 )
 
@@ -16,6 +20,20 @@ type machine[M statemachine.StateMachine] struct {
 	instanceID string
 	// isRepaired is set if the state machine has halted, and its files are intact again.
 	isRepaired atomic.Bool
+	// repairID is the content of the file repairIDName, or nil without that file.
+	repairID atomic.Pointer[[]byte]
+}
+
+// repairIDName is a file in the directory of a state machine that has taken content from a peer. Each such repair
+// writes a new random id to it.
+const repairIDName = "REPAIRED"
+
+// renewRepairID must precede the use of a peer's content, which may be wrong under valid checksums.
+func (m *machine[M]) renewRepairID(fileSystem vfs.FS) error {
+	repairID := []byte(rand.Text())
+	m.repairID.Store(&repairID)
+	path := fileSystem.PathJoin(m.directory, repairIDName)
+	return datadir.WrapIOError("writing "+path, datadir.ReplaceFile(fileSystem, path, repairID))
 }
 
 func (m *machine[M]) isHalted() bool { return errors.Is(m.state.GetDamage(), statemachine.ErrHalted) }
@@ -47,7 +65,12 @@ func (s *machineSet[M]) open(stateNumber uint64) (*machine[M], error) {
 	if err != nil {
 		return nil, err
 	}
-	return &machine[M]{state: stateMachine, directory: directory, instanceID: rand.Text()}, nil
+	opened := &machine[M]{state: stateMachine, directory: directory, instanceID: rand.Text()}
+	repairID, err := datadir.ReadUncached(s.host.config.FS, s.host.config.FS.PathJoin(directory, repairIDName))
+	if !errors.Is(err, fs.ErrNotExist) { // An unreadable file proves a repair too.
+		opened.repairID.Store(&repairID)
+	}
+	return opened, nil
 }
 
 func (s *machineSet[M]) getCurrent() M {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"outstep/internal/contexts"
@@ -141,11 +142,16 @@ func (g *Group[M]) repairFiles(ctx context.Context, damaged *machine[M]) (isRepa
 	defer g.repairMutex.Unlock()
 	var peers []statemachine.PageReader
 	clients, _ := g.listRepairSources()
+	renewRepairID := sync.OnceValue(func() error { return damaged.renewRepairID(g.host.config.FS) })
 	for _, client := range clients {
 		peers = append(peers, func(request *pb.PageRequest) (*pb.Page, error) {
 			ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
 			defer cancel()
-			return client.ReadPage(ctx, request)
+			page, err := client.ReadPage(ctx, request)
+			if err == nil {
+				err = renewRepairID()
+			}
+			return page, err
 		})
 	}
 	err := damaged.state.Repair(ctx, peers)

@@ -51,15 +51,18 @@ func (h *Handle[M]) GetDamage() error {
 }
 
 // IdentifyStateMachine returns an id that survives restarts, and changes when a checkpoint or a new disk replaces the
-// state machine. isCopy is false if the state machine was built only from the log.
+// state machine or a peer repairs it. isCopy is false if the state machine was built only from the log.
 func (h *Handle[M]) IdentifyStateMachine() (id string, isCopy bool) {
 	group := h.host.GetGroup(h.shard)
 	if group == nil {
 		return "", false
 	}
-	directory := group.machines.current.Load().directory
-	id = fmt.Sprintf("%x/%s", group.log.GetState().GetRaftId(), h.host.config.FS.PathBase(directory))
-	return id, directory != h.host.directory.GetStatePath(h.shard, 0)
+	current := group.machines.current.Load()
+	id = fmt.Sprintf("%x/%s", group.log.GetState().GetRaftId(), h.host.config.FS.PathBase(current.directory))
+	if repairID := current.repairID.Load(); repairID != nil {
+		return fmt.Sprintf("%s/%x", id, *repairID), true
+	}
+	return id, current.directory != h.host.directory.GetStatePath(h.shard, 0)
 }
 
 // ReplaceStateMachine is Group.ReplaceStateMachine.
