@@ -1220,6 +1220,8 @@ type CheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First request only.
 	Shard int32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// First request only. Whether the source may send files with damage that no replica can repair.
+	AcceptsDamage bool `protobuf:"varint,6,opt,name=accepts_damage,json=acceptsDamage,proto3" json:"accepts_damage,omitempty"`
 	// The transfer may exceed the source's rate limit by a factor of 2^rate_exponent.
 	RateExponent uint32 `protobuf:"varint,5,opt,name=rate_exponent,json=rateExponent,proto3" json:"rate_exponent,omitempty"`
 	// An index into CheckpointManifest.files.
@@ -1266,6 +1268,13 @@ func (x *CheckpointRequest) GetShard() int32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *CheckpointRequest) GetAcceptsDamage() bool {
+	if x != nil {
+		return x.AcceptsDamage
+	}
+	return false
 }
 
 func (x *CheckpointRequest) GetRateExponent() uint32 {
@@ -1611,9 +1620,10 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x0ehistory_serial\x18\x03 \x01(\x04R\rhistorySerial\x12 \n" +
 	"\fhas_end_file\x18\x04 \x01(\bR\n" +
 	"hasEndFile\x12)\n" +
-	"\x10history_checksum\x18\x05 \x01(\x06R\x0fhistoryChecksum\"\xb7\x01\n" +
+	"\x10history_checksum\x18\x05 \x01(\x06R\x0fhistoryChecksum\"\xde\x01\n" +
 	"\x11CheckpointRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12#\n" +
+	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12%\n" +
+	"\x0eaccepts_damage\x18\x06 \x01(\bR\racceptsDamage\x12#\n" +
 	"\rrate_exponent\x18\x05 \x01(\rR\frateExponent\x12\x1d\n" +
 	"\n" +
 	"file_index\x18\x02 \x01(\x05R\tfileIndex\x12\x1f\n" +

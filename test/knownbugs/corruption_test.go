@@ -32,7 +32,7 @@ func TestScrubFindsOrRepairsAMissingManifest(t *testing.T) {
 			}
 			result := c.tryCommand("cluster", "scrub", "--fast")
 			isMissed := strings.Contains(result.stdout, "no corruption") && len(c.Servers[0].FindFiles(pattern)) == 0
-			require.False(knownbug.ExpectFailure(t), isMissed, "%s is missing: %s", pattern, result.stdout)
+			require.False(t, isMissed, "%s is missing: %s", pattern, result.stdout)
 		})
 	}
 }
@@ -56,7 +56,7 @@ func TestServerSurvivesAFileWithTheContentOfAnother(t *testing.T) {
 	c.WaitUntil("the server is ready or has exited", func() bool { return server.IsReady() || !server.IsRunning() })
 	c.startCommand(c.buildCommand("cluster", "scrub", "--fast"))
 	pollUntil(cluster.WaitTimeout, func() bool { return !server.IsRunning() })
-	require.True(knownbug.ExpectFailure(t), server.IsRunning(),
+	require.True(t, server.IsRunning(),
 		regexp.MustCompile(`outstep: .*`).FindString(server.ReadLog()))
 }
 

@@ -40,12 +40,14 @@ func (c *Core) TruncateLog(index uint64) {
 	}
 }
 
-// ListRepairSources returns the nodes of the live replicas of this history, and whether any of them is intact.
+// ListRepairSources returns the nodes of the live replicas of this history, and whether any of them is intact and
+// recent enough to replace the state machine.
 func (c *Core) ListRepairSources() (nodeIDs []uint64, hasIntactSource bool) {
 	for _, peer := range c.sessions.peers {
 		if c.sessions.isLive(peer) {
 			nodeIDs = append(nodeIDs, peer.nodeID)
-			hasIntactSource = hasIntactSource || peer.isVoter() && !peer.status.IsDamaged
+			isRecent := peer.status.AppliedIndex >= max(c.self.log.truncatedIndex, 1)
+			hasIntactSource = hasIntactSource || peer.isVoter() && !peer.status.IsDamaged && isRecent
 		}
 	}
 	return nodeIDs, hasIntactSource

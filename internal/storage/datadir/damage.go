@@ -15,6 +15,8 @@ const (
 	damagedName = "damaged"
 	// CopySuffix ends the name of the second copy of a file.
 	CopySuffix = ".copy"
+	// DamagedSuffix ends the name of an empty file that marks a file of a state machine as damaged.
+	DamagedSuffix = ".damaged"
 )
 
 // IsDataLoss reports whether a failed read of a durable file means that the file is missing, truncated or unreadable.
@@ -76,8 +78,18 @@ func PrepareDamagedPath(fileSystem vfs.FS, path string) (string, error) {
 // KeepDamagedState moves a closed state machine to the shard's damaged files. It replaces the one kept before, so
 // repeated rebuilds cannot fill the disk.
 func (d *Directory) KeepDamagedState(shard int, path string) error {
+	return d.keepState(shard, path, "state")
+}
+
+// KeepReplacedState is KeepDamagedState for a state machine that a damaged one has replaced, and that may therefore
+// have the only copy of a record. It replaces no other.
+func (d *Directory) KeepReplacedState(shard int, path string) error {
+	return d.keepState(shard, path, d.fs.PathBase(path))
+}
+
+func (d *Directory) keepState(shard int, path, keptName string) error {
 	directory := d.fs.PathJoin(d.getShardPath(shard), damagedName)
-	destination := d.fs.PathJoin(directory, "state")
+	destination := d.fs.PathJoin(directory, keptName)
 	if err := errors.Join(CreateDirectory(d.fs, directory), d.fs.RemoveAll(destination)); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"outstep/internal/rpc/inactivity"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/statemachine"
 	"outstep/internal/storage/transfer"
 )
 
@@ -55,7 +57,8 @@ func (g *Group[M]) obtainCheckpoint(ctx context.Context, fetch consensus.Fetch) 
 	if err != nil {
 		return nil, transfer.DiskError{Cause: err}
 	}
-	if damage := fetched.state.GetDamage(); damage != nil {
+	if damage := fetched.state.GetDamage(); damage != nil &&
+		(fetched.isHalted() || len(transfer.ListDamagedNames(manifest)) == 0) {
 		return nil, errors.Join(damage, g.machines.destroy(fetched))
 	}
 	g.machines.fetched.Store(fetched)
@@ -67,6 +70,11 @@ func (g *Group[M]) obtainCheckpoint(ctx context.Context, fetch consensus.Fetch) 
 // fillStateDirectory prefers to repair a halted state machine, which copies less and needs no intact peer.
 func (g *Group[M]) fillStateDirectory(ctx context.Context, fetch consensus.Fetch) (*pb.CheckpointManifest, error) {
 	current := g.machines.current.Load()
+	if errors.Is(current.state.GetDamage(), statemachine.ErrNotOpened) {
+		if manifest, err := g.copyReopened(current, fetch.StateNumber); err == nil {
+			return manifest, nil
+		}
+	}
 	if current.isHalted() && !errors.Is(current.state.GetDamage(), errTruncatedByPeer) && g.repairFiles(ctx, current) {
 		current.isRepaired.Store(true)
 		directory := g.host.directory.GetStatePath(g.shard, fetch.StateNumber)
@@ -84,6 +92,37 @@ func (g *Group[M]) fillStateDirectory(ctx context.Context, fetch consensus.Fetch
 	return g.copyUntilRecent(ctx, fetch)
 }
 
+// copyReopened fills a state directory from the files of a state machine whose opening failed, if they open now.
+func (g *Group[M]) copyReopened(unopened *machine[M], stateNumber uint64) (_ *pb.CheckpointManifest, err error) {
+	reopened, err := g.host.config.OpenStateMachine(g.shard, g.host.config.FS, unopened.directory)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, reopened.Close()) }()
+	manifest, index, term := &pb.CheckpointManifest{}, reopened.GetAppliedIndex(), reopened.GetAppliedTerm()
+	if errors.Is(reopened.GetDamage(), statemachine.ErrHalted) || !g.describeLog(manifest) {
+		return nil, ErrUnavailable
+	}
+	state := g.log.GetState()
+	if index < max(state.TruncatedIndex, 1) || index > state.LastIndex || term != manifest.History.FindTerm(index) {
+		return nil, fmt.Errorf("the Raft log lacks index %d of term %d", index, term)
+	}
+	directory := g.host.directory.GetStatePath(g.shard, stateNumber)
+	if err := g.host.config.FS.RemoveAll(directory); err != nil {
+		return nil, err
+	}
+	if _, err := reopened.Checkpoint(directory); err != nil {
+		return nil, err
+	}
+	manifest.Files, err = transfer.ListFiles(g.host.config.FS, directory, unopened.instanceID)
+	return manifest, err
+}
+
+// describeLog sets the fields of manifest that come from the core, unless the group has stopped.
+func (g *Group[M]) describeLog(manifest *pb.CheckpointManifest) (isRunning bool) {
+	return g.callCore(func(core *consensus.Core) { manifest.SourceTerm, manifest.History = core.DescribeLog() })
+}
+
 // copyUntilRecent copies ever newer checkpoints. Their files are immutable, so a
 // round copies only what was written during the previous one. That lets a copy
 // of any size end under full load, while the leader's log stays bounded.
@@ -91,9 +130,10 @@ func (g *Group[M]) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (
 	client := rpc.NewReplicationServiceClient(g.host.config.GetConnection(fetch.Source))
 	directory := g.host.directory.GetStatePath(g.shard, fetch.StateNumber)
 	receiver := transfer.NewReceiver(g.host.config.FS, directory, g.machines.getCurrent().VerifyCheckpointFile)
+	request := &pb.CheckpointRequest{Shard: int32(g.shard), AcceptsDamage: fetch.IsUrgent}
 	for pacer := newRoundPacer(fetch.IsUrgent); ; {
 		startTime, previousBytes := time.Now(), receiver.GetReceivedBytes()
-		manifest, err := g.copyCheckpoint(ctx, client, receiver, pacer.rateExponent)
+		manifest, err := g.copyCheckpoint(ctx, client, receiver, request, pacer.rateExponent)
 		if err != nil || pacer.finishRound(time.Since(startTime), receiver.GetReceivedBytes()-previousBytes) {
 			return manifest, err
 		}
@@ -101,7 +141,8 @@ func (g *Group[M]) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (
 }
 
 func (g *Group[M]) copyCheckpoint(
-	ctx context.Context, client rpc.ReplicationServiceClient, receiver *transfer.Receiver, rateExponent uint32,
+	ctx context.Context, client rpc.ReplicationServiceClient, receiver *transfer.Receiver,
+	request *pb.CheckpointRequest, rateExponent uint32,
 ) (*pb.CheckpointManifest, error) {
 	ctx, timer, cancel := inactivity.WithTimeout(ctx, fetchInactivityTimeout)
 	defer cancel()
@@ -109,7 +150,7 @@ func (g *Group[M]) copyCheckpoint(
 	if err != nil {
 		return nil, err
 	}
-	if err := stream.Send(&pb.CheckpointRequest{Shard: int32(g.shard)}); err != nil {
+	if err := stream.Send(request); err != nil {
 		return nil, err
 	}
 	limit := throttle{g.host.transferLimiter.incoming, rateExponent}
@@ -132,16 +173,30 @@ func (stream timedStream) Recv() (*pb.CheckpointResponse, error) {
 	return stream.ReceiverStream.Recv()
 }
 
-func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStream) (err error) {
+// isUnrepairable reports whether the state machine still applies entries, but no live replica can remove its damage.
+func (g *Group[M]) isUnrepairable(ctx context.Context, damaged *machine[M]) bool {
+	if _, hasIntactSource := g.listRepairSources(); hasIntactSource || damaged.isHalted() {
+		return false
+	}
+	return !g.repairFiles(ctx, damaged) && ctx.Err() == nil && !damaged.isHalted()
+}
+
+// sendCheckpoint sends damage only if it is unrepairable, and to a voter. The shard may have no quorum without that
+// voter, and could then neither serve the intact records nor delete the damaged run.
+func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStream, acceptsDamage bool) (err error) {
 	fs, directory := g.host.config.FS, g.host.directory.ChooseOutgoingPath(g.shard)
 	defer func() { err = errors.Join(err, fs.RemoveAll(directory)) }()
 	current := g.machines.current.Load()
-	if damage := current.state.GetDamage(); damage != nil {
+	damage := current.state.GetDamage()
+	if damage != nil && (!acceptsDamage || !g.isUnrepairable(ctx, current)) {
 		return damage
 	}
 	manifest, err := g.createCheckpoint(current, directory)
 	if err != nil {
 		return err
+	}
+	if laterDamage := current.state.GetDamage(); damage == nil && laterDamage != nil || current.isHalted() {
+		return cmp.Or(laterDamage, ErrUnavailable)
 	}
 	sender := &throttledSender{stream, throttle{limiter: g.host.transferLimiter.outgoing}}
 	return transfer.Send(sender, fs, directory, manifest, func(path string) error {
@@ -168,7 +223,7 @@ func (g *Group[M]) createCheckpoint(source *machine[M], directory string) (*pb.C
 	if err != nil {
 		return nil, fmt.Errorf("create a checkpoint: %w", err)
 	}
-	if !g.callCore(func(core *consensus.Core) { manifest.SourceTerm, manifest.History = core.DescribeLog() }) {
+	if !g.describeLog(manifest) {
 		return nil, ErrUnavailable
 	}
 	return manifest, nil

@@ -138,7 +138,8 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 func (g *Group[M]) attachStateMachine() (appliedIndex uint64, unlogged raftlog.Applied, err error) {
 	current, loaded := g.machines.getCurrent(), g.log.GetState()
 	applied := raftlog.Applied{
-		Index: current.GetAppliedIndex(), Term: current.GetAppliedTerm(), IsDamaged: current.GetDamage() != nil,
+		Index: current.GetAppliedIndex(), Term: current.GetAppliedTerm(),
+		IsDamaged: g.machines.current.Load().isHalted(), // A damaged file does not keep it from applying entries.
 	}
 	alignment, err := g.log.AttachStateMachine(applied)
 	if err != nil {

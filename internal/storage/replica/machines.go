@@ -92,6 +92,9 @@ func (s *machineSet[M]) installFetched() error {
 	s.usage.Lock()
 	defer s.usage.Unlock()
 	replaced := s.current.Swap(s.fetched.Swap(nil))
+	if s.getCurrent().GetDamage() != nil && (replaced.state.GetAppliedIndex() > 0 || replaced.isHalted()) {
+		return errors.Join(replaced.state.Close(), s.host.directory.KeepReplacedState(s.shard, replaced.directory))
+	}
 	if replaced.state.GetDamage() == nil || replaced.isRepaired.Load() {
 		return s.destroy(replaced)
 	}

@@ -49,7 +49,7 @@ func (s *service[M]) FetchCheckpoint(stream rpc.ReplicationService_FetchCheckpoi
 	if err != nil {
 		return err
 	}
-	return group.sendCheckpoint(stream.Context(), stream)
+	return group.sendCheckpoint(stream.Context(), stream, request.GetAcceptsDamage())
 }
 
 func (s *service[M]) findGroup(shard int32) (*Group[M], error) {

@@ -8,6 +8,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/statemachine"
 )
 
 // A cursor of VerifyFiles is that of the log, or else this prefix and that of the state machine.
@@ -65,10 +66,10 @@ func (h *Handle[M]) IdentifyStateMachine() (id string, isCopy bool) {
 	return id, current.directory != h.host.directory.GetStatePath(h.shard, 0)
 }
 
-// ReplaceStateMachine is Group.ReplaceStateMachine.
+// ReplaceStateMachine is Group.ReplaceStateMachine for wrong content, which a restart must not forget.
 func (h *Handle[M]) ReplaceStateMachine(cause error) {
 	if group := h.host.GetGroup(h.shard); group != nil {
-		group.ReplaceStateMachine(cause)
+		group.machines.getCurrent().Halt(fmt.Errorf("%w: %w", statemachine.ErrWrongContent, cause))
 		h.host.reporter.isStale.Notify()
 	}
 }

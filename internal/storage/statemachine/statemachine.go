@@ -4,6 +4,7 @@ package statemachine
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"outstep/internal/pb"
 )
@@ -14,6 +15,10 @@ var (
 	ErrHalted = errors.New("has halted")
 	// ErrInvalid is a cause of a halt that no repair removes. No other replica may use such a state machine's data.
 	ErrInvalid = errors.New("its content is invalid")
+	// ErrWrongContent is an ErrInvalid that no checksum shows, so the state machine stays halted after a restart.
+	ErrWrongContent = fmt.Errorf("%w", ErrInvalid)
+	// ErrNotOpened is an ErrInvalid that may be transient, so that a later attempt opens the state machine.
+	ErrNotOpened = fmt.Errorf("%w: it cannot be opened", ErrInvalid)
 )
 
 // PageReader calls ReadPage of another replica.

@@ -21,6 +21,11 @@ func (store *Store) checkManifestMarker() error {
 	if slices.ContainsFunc(names, isDataFile) && !slices.ContainsFunc(names, isMarker) {
 		return newDamageError(store.config.Directory, errors.New("no marker names its manifest"))
 	}
+	for _, name := range names {
+		if strings.HasPrefix(name, markerPrefix) {
+			store.trackEmptyFile(store.getPath(name))
+		}
+	}
 	return err
 }
 
@@ -60,7 +65,14 @@ func (store *Store) restoreFile(path string, damaged, intact []byte, cause error
 	if err != nil {
 		return err
 	}
-	return store.writeDurably(path, intact, 0)
+	if err := store.writeDurably(path, intact, 0); err != nil {
+		return err
+	}
+	// A vfs.File cannot be truncated. A manifest must not be, since it may have valid records that its copy lacks.
+	if isDataFile(path) && len(damaged) > len(intact) {
+		return datadir.ReplaceFile(store.config.FS, path, intact)
+	}
+	return datadir.SyncDirectory(store.config.FS, store.config.Directory) // The file may have been missing.
 }
 
 func (store *Store) writeDurably(path string, data []byte, offset int64) error {

@@ -95,12 +95,13 @@ func (set *damageSet) getRepair(path string) *fileRepair {
 }
 
 // addCause requires mutex.
-func (set *damageSet) addCause(path string, cause error) error {
+func (set *damageSet) addCause(path string, cause error) (isNew bool) {
 	if set.causes == nil {
 		set.causes = map[string]error{}
 	}
-	set.causes[path] = newDamageError(path, cause)
-	return set.causes[path]
+	isNew = set.causes[path] == nil
+	set.causes[path] = cause
+	return isNew
 }
 
 func (set *damageSet) removePath(path string, repair fileRepair) {
@@ -132,6 +133,9 @@ func (store *Store) GetDamage() error {
 
 // Halt ends Apply and every read, wait and subscription with statemachine.ErrHalted.
 func (store *Store) Halt(cause error) {
+	if errors.Is(cause, statemachine.ErrWrongContent) && store.storageLifetime.Err() == nil {
+		defer func(cause error) { _ = store.handleError(store.writeInvalidMarker(cause)) }(cause)
+	}
 	cause = fmt.Errorf("record store %s %w and %w: %w",
 		store.config.Directory, datadir.ErrCorrupt, statemachine.ErrHalted, cause)
 	if errors.Is(cause, statemachine.ErrInvalid) {
@@ -149,9 +153,19 @@ func (store *Store) ReportDamagedFile(name string, cause error) {
 
 // reportDamage records a damaged file, and returns the error for the operation that found it.
 func (store *Store) reportDamage(path string, cause error) error {
+	return store.reportDamageIf(path, cause, func() bool { return true })
+}
+
+// reportDamageIf calls isCurrent under damage.mutex.
+func (store *Store) reportDamageIf(path string, cause error, isCurrent func() bool) error {
+	cause = newDamageError(path, cause)
 	store.damage.mutex.Lock()
-	defer store.damage.mutex.Unlock()
-	return store.damage.addCause(path, cause)
+	isNew := isCurrent() && store.damage.addCause(path, cause)
+	store.damage.mutex.Unlock()
+	if isNew {
+		store.writeDamageMarker(path)
+	}
+	return cause
 }
 
 // reportReadError is reportDamage, except that it records nothing about a file whose repair still holds. During an
@@ -161,12 +175,15 @@ func (store *Store) reportReadError(path string, cause error) error {
 	isExcising := store.ingestSequence.Load()%2 == 1
 	repair := set.getRepair(path)
 	isRepaired := repair != nil && (repair.isReplaced || store.VerifyCheckpointFile(path) == nil)
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	if !isExcising && (isRepaired || set.repairs[path] != repair) {
-		return newDamageError(path, cause)
+	cause = store.reportDamageIf(path, cause, func() bool {
+		return isExcising || !isRepaired && set.repairs[path] == repair
+	})
+	if splitPaths := store.splitPaths.Load(); splitPaths != nil && slices.Contains(*splitPaths, path) {
+		// The excise waits for this read, so the marker is durable before any key is dropped.
+		_ = store.blockOnError(store.writeInvalidMarker(newSplitError(cause)))
+		store.Halt(newSplitError(cause))
 	}
-	return set.addCause(path, cause)
+	return cause
 }
 
 func (store *Store) reportFailedRead(path string, cause error) error {
@@ -184,7 +201,11 @@ func newDamageError(path string, cause error) error {
 
 // newContentError describes keys that contradict each other, although their checksums are correct.
 func newContentError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: %s", statemachine.ErrInvalid, fmt.Sprintf(format, arguments...))
+	return fmt.Errorf("%w: %s", statemachine.ErrWrongContent, fmt.Sprintf(format, arguments...))
+}
+
+func newSplitError(cause error) error {
+	return newContentError("a repair may have dropped keys of a table that it split: %v", cause)
 }
 
 func isUnreadable(err error) bool {
@@ -193,7 +214,7 @@ func isUnreadable(err error) bool {
 
 // isDamagedDatabase classifies an error of openDatabase.
 func isDamagedDatabase(err error) bool {
-	return isUnreadable(err) || errors.Is(err, pebble.ErrDBNotPristine)
+	return isUnreadable(err) || isContradiction(err) || errors.Is(err, pebble.ErrDBNotPristine)
 }
 
 func (store *Store) getPath(name string) string {

@@ -185,5 +185,5 @@ func TestCreateMissingFiles_IgnoresAFileThatACompactionHasJustDeleted(t *testing
 	}))))
 	require.NoError(t, store.Flush())
 	isArmed.Store(true)
-	require.NoError(t, errors.Join(store.createMissingFiles(), store.GetDamage()))
+	require.NoError(t, errors.Join(store.resetUnusableFiles(), store.GetDamage()))
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 
+	cockroacherrors "github.com/cockroachdb/errors"
 	"github.com/cockroachdb/pebble/v2"
 
 	"outstep/internal/storage/datadir"
@@ -42,10 +44,20 @@ func (store *Store) handleError(err error) error {
 		return store.reportDamage(store.config.Directory, err)
 	case errors.Is(err, statemachine.ErrInvalid):
 		store.Halt(err)
+	case isContradiction(err):
+		store.Halt(fmt.Errorf("%w: %s", statemachine.ErrInvalid, err.Error()))
+		return store.damage.getInvalidity()
 	default:
 		store.reportFailure(err)
 	}
 	return err
+}
+
+// isContradiction reports whether Pebble has found files that disagree with each other under valid checksums.
+func isContradiction(err error) bool {
+	var joined interface{ Unwrap() []error } // HasAssertionFailure does not search the errors of errors.Join.
+	return cockroacherrors.HasAssertionFailure(err) ||
+		errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), isContradiction)
 }
 
 func (store *Store) installFailureHandlers(options *pebble.Options) *pebble.Options {
@@ -65,7 +77,8 @@ func (store *Store) installFailureHandlers(options *pebble.Options) *pebble.Opti
 		BackgroundError: func(err error) {
 			switch {
 			case errors.Is(err, pebble.ErrCancelledCompaction): // Removing files cancels their compactions.
-			case errors.Is(err, fs.ErrNotExist) && !store.isOpen.Load(): // See createMissingFiles.
+			case !store.isOpen.Load() && (errors.Is(err, fs.ErrNotExist) || isContradiction(err)):
+				// See resetUnusableFiles.
 			default:
 				_ = store.handleError(err)
 			}

@@ -15,7 +15,8 @@ import (
 const (
 	tableSuffix, blobSuffix = ".sst", ".blob"
 	manifestPrefix          = "MANIFEST-"
-	manifestMarkerPrefix    = "marker.manifest."
+	markerPrefix            = "marker."
+	manifestMarkerPrefix    = markerPrefix + "manifest."
 	optionsPrefix           = "OPTIONS-"
 )
 
@@ -48,7 +49,10 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		return fs.store.newTableWriter(file, path, category)
 	case fs.isOwnManifest(path):
 		fs.store.removeCopy(path) // A power loss may have left that of an earlier manifest with this number.
+		fs.store.trackEmptyFile(path)
 		return &manifestWriter{File: file, store: fs.store, path: path}, nil
+	case strings.HasPrefix(path, fs.store.getPath(markerPrefix)):
+		fs.store.trackEmptyFile(path)
 	}
 	return file, nil
 }
@@ -59,7 +63,7 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 		return vfs.NewMemFile(nil), nil
 	}
 	if fs.isOwnManifest(path) {
-		if err := fs.store.reconcileManifest(path); err != nil {
+		if err := fs.store.loadManifest(path); err != nil {
 			return nil, err
 		}
 	}
@@ -95,6 +99,9 @@ func (fs guardedFS) Remove(path string) error {
 	}
 	mutex.Lock()
 	defer mutex.Unlock()
+	if !isDataFile(path) {
+		delete(fs.store.manifestContents, path)
+	}
 	fs.store.removeCopy(path)
 	return fs.FS.Remove(path)
 }
@@ -110,11 +117,18 @@ type dataReader struct {
 func (file dataReader) Stat() (vfs.FileInfo, error) {
 	const blobFooterBytes = 38
 	info, err := file.File.Stat()
-	if err == nil && strings.HasSuffix(file.path, blobSuffix) && info.Size() < blobFooterBytes {
-		_ = file.Close() // Pebble does not close it after this error.
-		return nil, file.store.reportFailedRead(file.path, io.ErrUnexpectedEOF)
+	if err != nil {
+		return nil, err
 	}
-	return info, err
+	damage := file.store.checkFileSize(file.path, info.Size())
+	if strings.HasSuffix(file.path, blobSuffix) && info.Size() < blobFooterBytes {
+		damage = io.ErrUnexpectedEOF
+	}
+	if damage != nil {
+		_ = file.Close() // Pebble does not close it after this error.
+		return nil, file.store.reportFailedRead(file.path, damage)
+	}
+	return info, nil
 }
 
 // ReadAt relies on Pebble reading a blob file only as single blocks and its footer.

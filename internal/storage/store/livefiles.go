@@ -2,8 +2,6 @@ package store
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 
@@ -59,33 +57,16 @@ func (store *Store) listLiveFiles(database *pebble.DB) (files []*liveFile, err e
 				}
 			}
 			files = slices.Collect(maps.Values(byNumber))
+			sizes := map[string]int64{}
+			for _, file := range files {
+				sizes[file.path] = file.size
+			}
+			store.fileSizes.Store(&sizes)
 			return nil
 		})
 	}
 	slices.SortFunc(files, func(a, b *liveFile) int { return cmp.Compare(b.number, a.number) })
 	return files, err
-}
-
-// createMissingFiles fails if a file is missing. It leaves an empty, damaged one, which a reopened Pebble can handle.
-func (store *Store) createMissingFiles() error {
-	files, err := store.listLiveFiles(store.database)
-	var missingPaths []string
-	for _, file := range files {
-		if _, err := store.config.FS.Stat(file.path); errors.Is(err, fs.ErrNotExist) {
-			missingPaths = append(missingPaths, file.path)
-		}
-	}
-	if len(missingPaths) == 0 {
-		return err
-	}
-	files, err = store.findLiveFiles(missingPaths...) // A compaction has deleted the others.
-	for _, file := range files {
-		if err := store.createFile(file.path, nil); err != nil {
-			return err
-		}
-		err = store.reportDamage(file.path, fs.ErrNotExist)
-	}
-	return err
 }
 
 func (store *Store) findLiveFiles(paths ...string) ([]*liveFile, error) {

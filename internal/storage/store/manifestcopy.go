@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,51 +16,95 @@ import (
 	"outstep/internal/storage/datadir"
 )
 
-// manifestWriter appends to the copy what has been synced, so the copy's length is durable in the original.
+// manifestWriter appends to the copy what has been synced, so the copy's length is durable in the original. It opens
+// both by name each time, because either may have been deleted and restored.
 type manifestWriter struct {
 	vfs.File
-	store       *Store
-	path        string
-	syncedBytes int64
-	unsynced    []byte
+	store    *Store
+	path     string
+	unsynced []byte
 }
 
 func (file *manifestWriter) Write(data []byte) (int, error) {
 	file.unsynced = append(file.unsynced, data...)
-	return file.File.Write(data)
+	return len(data), nil
 }
 
 func (file *manifestWriter) Sync() error {
-	if err := file.File.Sync(); err != nil {
-		return err
+	store := file.store
+	store.manifestCopyMutex.Lock()
+	defer store.manifestCopyMutex.Unlock()
+	synced := store.manifestContents[file.path]
+	for _, path := range []string{file.path, file.path + datadir.CopySuffix} {
+		if err := store.writeDurably(path, file.unsynced, int64(len(synced))); err != nil {
+			return err
+		}
 	}
-	file.store.manifestCopyMutex.Lock()
-	defer file.store.manifestCopyMutex.Unlock()
-	err := file.store.writeDurably(file.path+datadir.CopySuffix, file.unsynced, file.syncedBytes)
-	if file.syncedBytes == 0 && err == nil { // Pebble next creates the marker, which must not outlast the manifest.
-		err = datadir.SyncDirectory(file.store.config.FS, file.store.config.Directory)
+	store.manifestContents[file.path], file.unsynced = append(synced, file.unsynced...), nil
+	if len(synced) == 0 { // Pebble next creates the marker, which must not outlast the manifest.
+		return datadir.SyncDirectory(store.config.FS, store.config.Directory)
 	}
-	file.syncedBytes += int64(len(file.unsynced))
-	file.unsynced = nil
-	return err
+	return nil
 }
 
+func (store *Store) trackEmptyFile(path string) {
+	store.manifestCopyMutex.Lock()
+	defer store.manifestCopyMutex.Unlock()
+	store.manifestContents[path] = nil
+}
+
+// loadManifest is reconcileManifest for the manifest that Pebble is about to read. It completes the copy, which a
+// checkpoint lacks and a crash can leave short.
+func (store *Store) loadManifest(path string) error {
+	if err := store.reconcileManifest(path); err != nil {
+		return err
+	}
+	store.manifestCopyMutex.Lock()
+	defer store.manifestCopyMutex.Unlock()
+	if store.manifestContents[path] != nil {
+		return nil
+	}
+	content, err := datadir.ReadUncached(store.config.FS, path)
+	content = content[:measureValidRecords(content)]
+	switch {
+	case datadir.IsDataLoss(err), err == nil && len(content) == 0:
+		return store.reportDamage(path, cmp.Or(err, errInvalidRecord))
+	case err != nil:
+		return err
+	}
+	store.manifestContents[path] = content
+	return store.writeDurably(path+datadir.CopySuffix, content, 0)
+}
+
+var errInvalidRecord = errors.New("a record is missing or invalid")
+
 // reconcileManifest restores each record of a manifest and its copy that is valid in only one of them. Pebble would
-// take a damaged record for the end of the manifest, and delete all later files.
+// take a damaged record for the end of the manifest, and delete all later files. A manifest or marker that is in
+// manifestContents is restored from there.
 func (store *Store) reconcileManifest(path string) error {
 	store.manifestCopyMutex.Lock()
 	defer store.manifestCopyMutex.Unlock()
+	known, isTracked := store.manifestContents[path]
+	if strings.HasPrefix(path, store.getPath(markerPrefix)) {
+		if _, err := store.config.FS.Stat(path); isTracked && errors.Is(err, fs.ErrNotExist) {
+			return store.restoreFile(path, nil, nil, fs.ErrNotExist)
+		}
+		return nil
+	}
 	original, copied, err := store.readBothCopies(path)
 	if err != nil {
 		return err
 	}
-	merged := mergeManifests(original[:min(len(original), len(copied))], copied)
+	merged := known
+	if !isTracked {
+		merged = mergeManifests(original[:min(len(original), len(copied))], copied)
+	}
 	for _, file := range []struct {
 		path    string
 		content []byte
 	}{{path, original}, {path + datadir.CopySuffix, copied}} {
 		if !bytes.HasPrefix(file.content, merged) {
-			err = errors.Join(err, store.restoreFile(file.path, file.content, merged, errors.New("invalid record")))
+			err = errors.Join(err, store.restoreFile(file.path, file.content, merged, errInvalidRecord))
 		}
 	}
 	// After a crash, the copy may end within a record.

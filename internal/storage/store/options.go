@@ -61,6 +61,7 @@ func (store *Store) makeOptions() *pebble.Options {
 		FileCache:                   resources.fileCache,
 		MemTableSize:                resources.memtableBytes.Load(),
 		MemTableStopWritesThreshold: memtablesPerStore,
+		MaxManifestFileSize:         4 << 20, // Store.manifestContents has two manifests.
 		LBaseMaxBytes:               1 << 30,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 	}

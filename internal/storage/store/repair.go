@@ -48,6 +48,9 @@ func (store *Store) Repair(ctx context.Context, peers []statemachine.PageReader)
 				return cmp.Or(err, store.GetDamage())
 			}
 			previous, err = paths, repair.repairFiles(paths)
+			if invalidity := store.damage.getInvalidity(); invalidity != nil {
+				return invalidity
+			}
 		}
 		return nil
 	})
@@ -60,7 +63,7 @@ func (s *salvager) repairFiles(paths []string) error {
 		case err != nil && !isUnreadable(err):
 			return err
 		case isRepaired:
-			s.store.damage.removePath(path, fileRepair{})
+			s.store.clearDamage(path, fileRepair{})
 			s.awaitEarlierOpen(path)
 		case isDataFile(path):
 			pending = append(pending, path)
@@ -74,7 +77,7 @@ func (s *salvager) repairFiles(paths []string) error {
 	files, err = s.store.findLiveFiles(pending...)
 	for _, path := range pending {
 		if err == nil && !slices.ContainsFunc(files, func(file *liveFile) bool { return file.path == path }) {
-			s.store.damage.removePath(path, fileRepair{isReplaced: true})
+			s.store.clearDamage(path, fileRepair{isReplaced: true})
 		}
 	}
 	return cmp.Or(err, replaceErr)
@@ -115,7 +118,7 @@ func (s *salvager) replaceFiles(files []*liveFile) error {
 	var tableRanges []pebble.KeyRange
 	var tableSteps, blobSteps []func() error
 	for _, file := range files {
-		if err := s.keepFile(file.path); err != nil {
+		if err := s.store.keepFile(file.path); err != nil {
 			return err
 		}
 		if file.blobID == 0 {
@@ -138,13 +141,13 @@ func (s *salvager) replaceFiles(files []*liveFile) error {
 	return firstErr
 }
 
-func (s *salvager) keepFile(path string) error {
-	keptPath, err := datadir.PrepareDamagedPath(s.store.config.FS, path)
+func (store *Store) keepFile(path string) error {
+	keptPath, err := datadir.PrepareDamagedPath(store.config.FS, path)
 	if err == nil {
-		err = vfs.LinkOrCopy(s.store.config.FS, path, keptPath)
+		err = vfs.LinkOrCopy(store.config.FS, path, keptPath)
 	}
 	if err == nil || errors.Is(err, fs.ErrExist) {
-		return datadir.SyncDirectory(s.store.config.FS, s.store.config.FS.PathDir(keptPath))
+		return datadir.SyncDirectory(store.config.FS, store.config.FS.PathDir(keptPath))
 	}
 	return ignoreDataLoss(err)
 }
@@ -190,7 +193,7 @@ func (s *salvager) replaceRange(keys pebble.KeyRange) error {
 //
 // Pebble v2.1.7 splits each table that crosses a bound of the range, and takes a failed read at that bound for the end
 // of the table. It then drops the table's keys outside the range. So those tables are verified first: a damaged one
-// extends the range in the next round of Repair.
+// extends the range in the next round of Repair. If a read of one fails all the same, reportReadError halts the store.
 func (s *salvager) exciseRange(keys pebble.KeyRange, stagedPaths []string) error {
 	store := s.store
 	files, err := store.listLiveFiles(s.database)
@@ -204,11 +207,15 @@ func (s *salvager) exciseRange(keys pebble.KeyRange, stagedPaths []string) error
 	files = slices.DeleteFunc(files, func(file *liveFile) bool {
 		return file.blobID != 0 || !slices.ContainsFunc(file.ranges, isSplit)
 	})
+	var splitPaths []string
 	for _, file := range files {
 		if err := cmp.Or(store.verifyLiveFile(file.path), store.damage.getCause(file.path)); err != nil {
 			return err
 		}
+		splitPaths = append(splitPaths, file.path)
 	}
+	store.splitPaths.Store(&splitPaths)
+	defer store.splitPaths.Store(nil)
 	store.ingestSequence.Add(1)
 	defer store.ingestSequence.Add(1)
 	if len(stagedPaths) == 0 {
@@ -216,12 +223,7 @@ func (s *salvager) exciseRange(keys pebble.KeyRange, stagedPaths []string) error
 	} else {
 		_, err = s.database.IngestAndExcise(context.Background(), stagedPaths, nil, nil, keys)
 	}
-	for _, file := range files {
-		if cause := store.damage.getCause(file.path); cause != nil && err == nil {
-			return newContentError("a repair may have dropped keys of a table that it split: %v", cause)
-		}
-	}
-	return err
+	return cmp.Or(store.damage.getInvalidity(), err)
 }
 
 // probeLostKeys fails while no replica supplies a key at which an earlier replacement of the range failed. It does not

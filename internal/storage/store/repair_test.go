@@ -590,14 +590,16 @@ func (fs *linkHookFS) Link(path, newPath string) error {
 	return fs.FS.Link(path, newPath)
 }
 
+func flipBitsInEveryBlock(t *testing.T, config Config, path string) {
+	for offset := int64(0); offset < getSize(config, path); offset += 100 {
+		flipBit(t, config.FS, path, offset)
+	}
+}
+
 func TestRepair_HaltsIfATableIsDamagedWhileItIsSplit(t *testing.T) {
 	fs := &linkHookFS{FS: vfs.NewMem()}
 	store, peer, splitPath := openWithOverlappingTables(t, fs, 2000) // Its last block is not cached.
-	fs.onLink = func() {
-		for offset := int64(0); offset < getSize(store.config, splitPath); offset += 100 {
-			flipBit(t, fs, splitPath, offset)
-		}
-	}
+	fs.onLink = func() { flipBitsInEveryBlock(t, store.config, splitPath) }
 	require.ErrorIs(t, store.Repair(t.Context(), listPeers(peer)), statemachine.ErrInvalid)
 	require.ErrorIs(t, store.GetDamage(), statemachine.ErrHalted)
 }

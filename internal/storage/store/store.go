@@ -80,6 +80,10 @@ type Store struct {
 	isOpen   atomic.Bool
 	// ingestSequence is odd while a repair replaces tables.
 	ingestSequence atomic.Uint64
+	// splitPaths has the tables that a running excise splits, or is nil.
+	splitPaths atomic.Pointer[[]string]
+	// fileSizes is indexed by path. See checkFileSize.
+	fileSizes atomic.Pointer[map[string]int64]
 	// sublevelEstimate is the last measured number of sublevels in level 0, plus one for each flush since.
 	// It keeps measurements rare, because they wait for any write of the manifest.
 	sublevelEstimate atomic.Int32
@@ -88,8 +92,13 @@ type Store struct {
 
 	// These are held while a file and its second copy are compared or updated.
 	manifestCopyMutex, tableCopyMutex sync.Mutex
+	// manifestContents has, by path, the durable content of each manifest that Pebble has read or written, and nil for
+	// each of its markers. manifestCopyMutex guards it.
+	manifestContents map[string][]byte
 
-	damage damageSet
+	damage            damageSet
+	invalidMarkerOnce sync.Once
+	invalidMarkerErr  error
 	// lostKeys belongs to Repair. See probeLostKeys.
 	lostKeys map[string]struct{}
 
@@ -125,7 +134,7 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	store := &Store{
-		config: config, id: config.Resources.lastStoreID.Add(1),
+		config: config, id: config.Resources.lastStoreID.Add(1), manifestContents: map[string][]byte{},
 		runs: map[world.RunUID]*runEntry{}, recentlyModified: recentlyModified, lostKeys: map[string]struct{}{},
 		hasGarbage: contexts.NewSignal(), hasCompacted: contexts.NewSignal(),
 		buffer: writeBuffer{runs: map[world.RunUID]*pb.StoredRun{}}, bufferedSteps: map[world.RunUID]world.Step{},
@@ -138,7 +147,7 @@ func Open(config Config) (*Store, error) {
 	select {
 	case err := <-opened:
 		if isDamagedDatabase(err) {
-			store.Halt(fmt.Errorf("%w: it cannot be opened: %w", statemachine.ErrInvalid, err))
+			store.Halt(fmt.Errorf("%w: %w", statemachine.ErrNotOpened, err))
 			store.stopOperations(store.getStopCause())
 		} else if err != nil {
 			return nil, fmt.Errorf("open record store %s: %w", config.Directory, err)
@@ -146,6 +155,7 @@ func Open(config Config) (*Store, error) {
 	case <-store.lifetime.Done(): // See blockOnError.
 		return nil, store.getStopCause()
 	}
+	store.haltIfMarkedInvalid()
 	store.updateTableCopies()
 	store.hasGarbage.Notify()
 	go store.runMaintenance()
@@ -186,9 +196,9 @@ func (store *Store) tryOpenDatabase() (err error) {
 	}
 	store.batch = store.database.NewBatch(pebble.WithMaxRetainedSizeBytes(int(options.MemTableSize / 4)))
 	store.buffer.maxBytes = min(int(options.MemTableSize/writeBuffersPerMemtable), maxWriteBufferBytes)
-	err = store.createMissingFiles()
+	err = store.resetUnusableFiles()
 	if err == nil {
-		err = cmp.Or(store.recoverState(), store.removeOrphanedFiles())
+		err = cmp.Or(store.recoverState(), store.removeOrphanedFiles(), store.loadDamageMarkers())
 	}
 	if err != nil {
 		err = errors.Join(err, store.database.Close())
@@ -262,7 +272,15 @@ func (store *Store) Checkpoint(directory string) (index uint64, err error) {
 		return 0, err
 	}
 	index = store.GetDurableIndex()
-	return index, store.useStorage(func(database *pebble.DB) error { return database.Checkpoint(directory) })
+	return index, store.useStorage(func(database *pebble.DB) error {
+		if err := store.resetUnusableFiles(); err != nil {
+			return err
+		}
+		if err := database.Checkpoint(directory); err != nil {
+			return err
+		}
+		return store.copyDamageMarkers(directory)
+	})
 }
 
 // Close flushes the store and ends every wait, scan and subscription with ErrClosed.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -123,13 +124,16 @@ func (store *Store) reconcileTable(path string) (isIntact bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	damage := verifyTable(vfs.NewMemFile(original))
+	verifyContent := func(content []byte) error {
+		return cmp.Or(verifyTable(vfs.NewMemFile(content)), store.checkFileSize(path, int64(len(content))))
+	}
+	damage := verifyContent(original)
 	switch {
 	case damage == nil && bytes.Equal(original, copied):
 		return true, nil
 	case damage == nil:
 		return true, store.createFile(path+datadir.CopySuffix, original)
-	case len(original) <= len(copied) && verifyTable(vfs.NewMemFile(copied)) == nil:
+	case verifyContent(copied) == nil:
 		return true, store.restoreFile(path, original, copied, damage)
 	}
 	return false, nil

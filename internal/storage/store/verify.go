@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,14 +51,20 @@ func (store *Store) VerifyFiles(cursor string, maxBytes int64) (next string, rea
 
 // verifyManifests also returns damage that it has just removed.
 func (store *Store) verifyManifests() error {
+	store.manifestCopyMutex.Lock()
+	paths := slices.Collect(maps.Keys(store.manifestContents))
+	store.manifestCopyMutex.Unlock()
 	names, err := store.config.FS.List(store.config.Directory)
 	for _, name := range names {
 		original, isCopy := strings.CutSuffix(store.getPath(name), datadir.CopySuffix)
-		if isCopy && strings.HasPrefix(name, manifestPrefix) && err == nil {
-			err = store.reconcileManifest(original)
+		if isCopy && strings.HasPrefix(name, manifestPrefix) && !slices.Contains(paths, original) {
+			paths = append(paths, original)
 		}
 	}
-	isManifest := func(path string) bool { return strings.HasPrefix(path, store.getPath(manifestPrefix)) }
+	for _, path := range paths {
+		err = cmp.Or(err, store.reconcileManifest(path))
+	}
+	isManifest := func(path string) bool { return slices.Contains(paths, strings.TrimSuffix(path, datadir.CopySuffix)) }
 	if err == nil && slices.ContainsFunc(store.damage.listPaths(), isManifest) {
 		return store.GetDamage()
 	}
@@ -94,12 +102,20 @@ func (store *Store) VerifyCheckpointFile(path string) error {
 	}
 	file, err := datadir.OpenUncached(store.config.FS, path)
 	if err == nil {
-		err = errors.Join(verify(file), file.Close())
+		err = errors.Join(cmp.Or(verify(file), store.verifyFileSize(path, file)), file.Close())
 	}
 	if errors.Is(err, errChecksum) || pebble.IsCorruptionError(err) || datadir.IsDataLoss(err) {
 		return newDamageError(path, err)
 	}
 	return err
+}
+
+func (store *Store) verifyFileSize(path string, file vfs.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return store.checkFileSize(path, info.Size())
 }
 
 var errChecksum = errors.New("checksum mismatch")

@@ -30,7 +30,9 @@ type Receiver struct {
 	directory string
 	verify    Verifier
 	// complete has the files that are durable and verified, by name.
-	complete      map[string]*pb.CheckpointFile
+	complete map[string]*pb.CheckpointFile
+	// damagedNames is ListDamagedNames of the latest manifest.
+	damagedNames  map[string]bool
 	receivedBytes int64
 }
 
@@ -73,6 +75,7 @@ func (r *Receiver) Receive(stream ReceiverStream) (*pb.CheckpointManifest, error
 		return nil, err
 	}
 	files := response.Manifest.GetFiles()
+	r.damagedNames = ListDamagedNames(response.Manifest)
 	isListed := map[string]bool{}
 	for _, file := range files {
 		if !filepath.IsLocal(file.Name) || file.Name != filepath.Base(file.Name) || file.Name == "." {
@@ -188,7 +191,7 @@ func (r *Receiver) receiveFile(stream ReceiverStream, progress download, syncs *
 // the data readable but never writes it, so a later attempt would take the file for durable.
 func (r *Receiver) finishFile(file vfs.File, path string, isComplete bool) error {
 	err := wrapDiskError(errors.Join(file.Sync(), file.Close()))
-	if err == nil && isComplete {
+	if err == nil && isComplete && !r.damagedNames[r.fs.PathBase(path)] {
 		err = r.verify(path)
 	}
 	if err != nil {

@@ -51,7 +51,7 @@ func Send(stream SenderStream, fs vfs.FS, directory string, manifest *pb.Checkpo
 	if err := stream.Send(&pb.CheckpointResponse{Manifest: manifest}); err != nil {
 		return err
 	}
-	for {
+	for damagedNames := ListDamagedNames(manifest); ; {
 		request, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -65,10 +65,13 @@ func Send(stream SenderStream, fs vfs.FS, directory string, manifest *pb.Checkpo
 		}
 		file := manifest.Files[request.FileIndex]
 		path := fs.PathJoin(directory, file.Name)
-		if err := verify(path); err != nil {
+		source := fs
+		if damagedNames[file.Name] {
+			source = zeroFillingFS{fs}
+		} else if err := verify(path); err != nil {
 			return err
 		}
-		if err := sendFile(stream, fs, path, file.Size, request); err != nil {
+		if err := sendFile(stream, source, path, file.Size, request); err != nil {
 			return fmt.Errorf("send %s: %w", file.Name, err)
 		}
 	}
@@ -82,7 +85,7 @@ func sendFile(stream SenderStream, fs vfs.FS, path string, size int64, request *
 	}
 	defer file.Close()
 	digest := xxhash.New()
-	offset, err := io.Copy(digest, io.LimitReader(file, request.PrefixSize))
+	offset, err := io.Copy(digest, io.NewSectionReader(file, 0, min(request.PrefixSize, size)))
 	if err != nil {
 		return err
 	}
