@@ -63,27 +63,29 @@ func TestServerSurvivesAFileWithTheContentOfAnother(t *testing.T) {
 func TestReplicaServesNoWrongContentUnderValidChecksums(t *testing.T) {
 	const path = "/v1/runs/town/agents/a0/steps/0"
 	c := startServersWithRun(t, object{"agents": buildAgents(1, object{"public": "original"})})
-	_, followers := c.FindReplicas(0)
-	server := followers[0]
+	server, followers := c.FindReplicas(0)
 	expected := c.waitForBody(server, path)
-	c.waitForBody(server, "/v1/runs/town")
 	server.Terminate()
+	followers[0].Terminate() // A scrub needs all three replicas to repair one.
 
 	options := &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true}
 	database, err := pebble.Open(server.FindFiles("shard-0/state-*")[0], options)
 	require.NoError(t, err)
 	iterator, err := database.NewIter(nil)
 	require.NoError(t, err)
+	changedCount := 0
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		changed := bytes.ReplaceAll(iterator.Value(), []byte("original"), []byte("modified"))
 		if !bytes.Equal(changed, iterator.Value()) {
+			changedCount++
 			require.NoError(t, database.Set(iterator.Key(), changed, pebble.NoSync))
 		}
 	}
 	require.NoError(t, errors.Join(iterator.Close(), database.Flush(), database.Close()))
-	server.Start() // Its first scrub begins after 10 s.
+	require.Positive(t, changedCount)
+	server.Start()
 	var actual string
-	pollUntil(10*time.Second, func() bool {
+	pollUntil(cluster.WaitTimeout, func() bool {
 		actual = c.waitForBody(server, path)
 		return actual != expected
 	})
