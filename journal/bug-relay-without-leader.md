@@ -7,12 +7,12 @@ step was saved for as long as that lasted.
 one.
 
 **Fix.** Once that stream has failed to open for 1 s, for any reason, the relay returns every save at once. A worker also sends a shard's
-records directly for 30 s if the relay has answered none for 5 s, or keeps returning them, and names the relay in `last_error`. Sending a
+records directly for 90 s if the relay has answered none for 10 s. In both cases it names the relay in `last_error`. Sending a
 record again repeats no call.
 
 **Rejected without being built:** not selecting a relay that knows no leader. During a failover all relays briefly look like that, and every
 worker would connect to the new coordinator.
 
-**Cost.** A shard that saves nothing for 5 s gets the waiting records twice, and a connection from each of their workers.
+**Cost.** A shard that saves nothing for 10 s gets the waiting records twice, and a connection from each of their workers.
 
 **Tests.** `TestSaves_AreReturnedWhileTheStreamToTheLeaderDoesNotOpen`, `TestSessionSave_IsSentToTheLeaderIfItGetsNoAnswer`.

@@ -16,11 +16,12 @@ const (
 	maxSessionSaveBytes = 64 << 10
 	// After records did not fit or were returned, their shard's records use a Save stream for saveStreamPeriod.
 	saveStreamPeriod = 2 * time.Second
-	// A server that answers none of a shard's saves for sessionSaveTimeout, or returns them in maxReturnCount periods
-	// in a row, gets none for brokenRelayPeriod. Sending a record again repeats no call.
-	sessionSaveTimeout = 5 * time.Second
-	maxReturnCount     = 3
-	brokenRelayPeriod  = 30 * time.Second
+	// A server that answers none of a shard's saves for sessionSaveTimeout gets none for brokenRelayPeriod. Sending a
+	// record again repeats no call, but adds to the load of a leader that is only slow.
+	sessionSaveTimeout = 10 * time.Second
+	brokenRelayPeriod  = 90 * time.Second
+	// A server that returns saves in maxReturnCount periods in a row is named in the status.
+	maxReturnCount = 3
 )
 
 // sessionSaves is guarded by worker.mutex.
@@ -91,9 +92,9 @@ func (session *session) applySaveResults(table *calltable.Table, message *pb.Coo
 		if saver, records := session.removeUnanswered(now, id); saver != nil {
 			if now.After(saver.streamEndTime) {
 				saver.returnCount++
-			}
-			if saver.returnCount >= maxReturnCount {
-				saver.avoidSessionServer(now)
+				if saver.returnCount == maxReturnCount {
+					saver.reportSessionServer()
+				}
 			}
 			saver.resendByStream(table, records)
 		}
@@ -126,13 +127,13 @@ func (session *session) resendOverdueSaves(now time.Time, table *calltable.Table
 	}
 	for _, id := range overdueIDs {
 		saver, records := session.removeUnanswered(now, id)
-		saver.avoidSessionServer(now)
+		saver.streamEndTime = now.Add(brokenRelayPeriod)
+		saver.reportSessionServer()
 		table.ResendRecords(records)
 	}
 }
 
-func (saver *saver) avoidSessionServer(now time.Time) {
-	saver.streamEndTime = now.Add(brokenRelayPeriod)
+func (saver *saver) reportSessionServer() {
 	saver.session.warning = fmt.Sprintf("the records of shard %d are not saved through its session with %v; "+
 		"it sends them to the shard's leader", saver.shard, saver.session.link)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,7 +33,9 @@ func TestSessionSave_ExcludesALargeRecord(t *testing.T) {
 func TestSessionSave_IsSentToTheLeaderIfItGetsNoAnswer(t *testing.T) {
 	cluster, session := startSession(t, calltable.Limits{})
 	session.completeCall(&pb.Task{CallId: 1})
-	first, second := receive(t, cluster.saves), receive(t, cluster.saves)
+	first := receive(t, cluster.saves)
+	require.Eventually(t, func() bool { return len(cluster.saves) > 0 }, time.Minute, 10*time.Millisecond)
+	second := <-cluster.saves
 	require.NotNil(t, first.returnSave)
 	require.Nil(t, second.returnSave)
 	require.Equal(t, first.record, second.record)

@@ -236,8 +236,11 @@ func (dispatcher *Dispatcher) hasAlternativePath(suspension pathSuspension) bool
 // limitSlots sets each Run.maxSlotCount. A call to an endpoint that is failing, or has never answered, may hold
 // its slot until model.timeout. So a run with only such endpoints leaves the other runs all slots that they can use.
 func (dispatcher *Dispatcher) limitSlots(now time.Duration) {
-	slotCount, neededCount := dispatcher.statistics.SlotCount, 0
+	slotCount, neededCount, runCount := dispatcher.statistics.SlotCount, 0, 0
 	for _, run := range dispatcher.activeRuns {
+		if run.isRunning() {
+			runCount++
+		}
 		if run.isRunning() && run.routes.HasWorkingRoute(false) {
 			neededCount += int(min(int64(run.agentCount), run.getRemainingStepCount()))
 		}
@@ -250,6 +253,9 @@ func (dispatcher *Dispatcher) limitSlots(now time.Duration) {
 		fitsInShare := int(run.agentCount)*len(dispatcher.activeRuns) <= slotCount
 		if neededCount > 0 && !run.routes.HasWorkingRoute(run.wasUncontended || fitsInShare) {
 			run.maxSlotCount = max(1, slotCount/slotsPerProbe, slotCount-neededCount)
+		} else if neededCount > 0 && !run.routes.HasWorkingRoute(false) {
+			// It would keep any further slot that it took while a neighbor waited briefly, as for its ledger.
+			run.maxSlotCount = max((slotCount+runCount-1)/runCount, slotCount-neededCount)
 		}
 		if rejections := &run.rejections; rejections.isCausedByRun {
 			run.maxSlotCount = 1

@@ -153,3 +153,15 @@ func TestAStepDoesNotReturnToAURLBeforeItsRetryAfter(t *testing.T) {
 	require.LessOrEqual(t, attemptCounts[0], 1)
 	require.Greater(t, attemptCounts[1], 20)
 }
+
+func TestARunWithoutAResponseTakesNoMoreThanItsShare(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 4)
+	service.addColdRun(100, 1000, buildModelAt("a"))
+	hanging := service.addColdRun(100, 1000, buildModelAt("b"))
+	service.injectFault(buildResponder(time.Minute, pb.Outcome_OUTCOME_FAILED),
+		func(start Start) bool { return start.Run == hanging.uid })
+	service.serveCalls(time.Millisecond)
+	service.isCatalogStalled = true
+	service.serveCalls(30 * time.Second)
+	require.Equal(t, 4, hanging.callCounts.running)
+}
