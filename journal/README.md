@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their measurements, and what failed. Its figures belong to the
+Each entry records one bug or design decision: the problem, the options with their measurements, and what failed. Its figures belong to the
 commit and machine that it names. [The manual](../README.md#documentation) describes the current product.
 
 ## Scheduling
@@ -116,3 +116,88 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [first-release-figures](first-release-figures.md): every run, target and miss of the first release, and its roofline.
 - [second-release-figures](second-release-figures.md): the detailed tables of the second release, and the claims that were corrected.
 - [third-release-timing](third-release-timing.md): alternating runs against the second release, and why the write buffer returned.
+
+## Bugs
+
+- [A backup that overlapped a model change restored the new model at the old model's steps](bug-backup-spans-model-change.md)
+- [One bad sector discarded all later entries of a Raft log](bug-bad-sector-discarded-later-log-entries.md)
+- [A briefly absent CA file broke the link to a new server until a restart](bug-ca-file-read-again.md)
+- [Calls started after a pause had returned, if only the server saw the connection close](bug-call-after-pause.md)
+- [A repeated, delayed or abandoned control request overrode a later one](bug-control-requests-had-no-order.md)
+- [Agents files gained carriage returns, lost rows or gained a header as an agent](bug-csv-row-boundaries.md)
+- [One flipped bit on the only survivor made every run unreadable](bug-damaged-survivor-blocks-quorum.md)
+- [One dead model URL stopped a crowd although another was healthy](bug-dead-url-stops-crowd.md)
+- [An object under "First draft:" was saved as the action](bug-draft-saved-as-action.md)
+- [Echoed credentials reached records, the status and backups](bug-echoed-credentials.md)
+- [An emptied server counted as a voter, so the status was healthy without redundancy](bug-emptied-server-counted-as-a-voter.md)
+- [An export reported a rewind that did not happen](bug-export-reports-false-rewind.md)
+- [Two exports of a stopped data directory deadlocked](bug-exports-deadlock.md)
+- [A flipped bit in the last log frame was taken for a torn write](bug-flipped-last-frame-taken-for-a-torn-write.md)
+- [An existing fork accepted another origin, and refused its own after that id was reused](bug-fork-accepts-other-origin.md)
+- [A fork answered zero for totals that it did not have](bug-fork-totals-are-zero.md)
+- [A stale server and two empty disks founded an old history](bug-founding-from-a-stale-map.md)
+- [A gRPC request without the token took gigabytes of memory](bug-grpc-message-before-token.md)
+- [Initial memories beyond max_memories were silently dropped](bug-initial-memories-dropped.md)
+- [input printed a body that was never sent](bug-input-of-openai-run.md)
+- [A key after # or ; in a model URL was stored and served](bug-key-after-separator.md)
+- [A lagging replica served a fork without most of its carried messages](bug-lagging-replica-omits-carried-messages.md)
+- [The only worker stayed suspended](bug-last-worker-stays-suspended.md)
+- [Lowering the budget of hedging or prediction had no effect](bug-lowered-speculation-budget.md)
+- [Maps omitted the room of every idle agent, and the live map all rooms](bug-maps-omit-rooms.md)
+- [Flips in different tables of the message index were never repaired](bug-message-index-never-repaired.md)
+- [A file with the content of another stopped the server at every start](bug-misdirected-file-stops-server.md)
+- [One URL that answered 404, or one misconfigured worker, paused the run](bug-one-bad-worker-or-url-pauses-run.md)
+- [One request to stop `outstep run` abandoned the calls in flight](bug-one-sigterm-abandoned-calls.md)
+- [The value of an ordinary header became redacted in saved speech](bug-ordinary-header-redacted.md)
+- [A model outage was blamed on one step, and the run stayed paused](bug-outage-blamed-on-step.md)
+- [Filters on a Parquet export returned no rows](bug-parquet-page-index.md)
+- [A pause step let hedges spend the budget of later steps](bug-pause-step-budget-surplus.md)
+- [plan was far too low with other agents, a late fork or a replaced model](bug-plan-from-wrong-steps.md)
+- [plan cached too many tokens, charged some twice and multiplied the initial size](bug-plan-totals.md)
+- [Behind a proxy, the connection timeout did not apply](bug-proxy-connect-timeout.md)
+- [assert_step_is_pure passed steps that read the clock](bug-purity-check-misses-clock.md)
+- [SIGTERM canceled Python calls that were joined through another process](bug-python-drain-cancels-joined-call.md)
+- [Terminating a forked child stopped the Python service](bug-python-fork-signal.md)
+- [One frozen Python process blocked its steps in all processes](bug-python-frozen-process.md)
+- [The Python service missed a disconnect after a large request](bug-python-missed-disconnect.md)
+- [A Python step that returned a NumPy scalar paused the run](bug-python-numpy-values.md)
+- [A replaced Python process ran changed code beside the old](bug-python-replacement-runs-new-code.md)
+- [An OpenAI agent walked back to a destination that it had reached](bug-reached-destination-revived.md)
+- [Exports, scans, reads and backups joined two histories across a rollback](bug-reads-join-two-histories.md)
+- [A relay that knew no leader held its workers' records forever](bug-relay-without-leader.md)
+- [Commands, workers and servers of different releases ignored each other's new fields](bug-releases-ignore-new-fields.md)
+- [A replica that was repaired from a wrong peer helped to outvote the correct one](bug-repair-outvotes-correct-replica.md)
+- [verify --rerun reported a correct record as different after a model change](bug-rerun-before-model-change.md)
+- [verify --rerun ignored calls_per_endpoint](bug-rerun-ignores-endpoint-limit.md)
+- [A restart forgot that a store was invalid or damaged](bug-restart-forgets-corruption.md)
+- [A replica whose files were restored from an older copy still voted](bug-restored-log-voted.md)
+- [A resubmission silently removed two limits](bug-resubmission-drops-limits.md)
+- [One URL's Retry-After delayed steps at all URLs, even after its removal](bug-retry-after-applies-to-other-urls.md)
+- [Reuse copied "Not delivered" for an agent that the fork had added](bug-reuse-copies-bounce.md)
+- [Reuse missed agents that follow an adjacent id, in a fork that shifts the indexes](bug-reuse-misses-adjacent-follows.md)
+- [Reuse skipped the leading steps of a canceled or interrupted origin](bug-reuse-skips-stopped-origin.md)
+- [A server restart turned a fork's reuse into calls](bug-reuse-stops-at-election.md)
+- [A rollback of shard 0 lost a model change unnoticed](bug-rollback-lost-a-model-change.md)
+- [A rolled-back catalog made the coordinator delete a run from intact shards](bug-rolled-back-catalog-dropped-a-run.md)
+- [A scrub found no corruption in a store that could not be opened again](bug-scrub-misses-manifest.md)
+- [One 4xx made an OpenAI run differ from lockstep](bug-seed-lost-after-refusal.md)
+- [--set replaced a list with a mapping, and kept a key set to null](bug-set-replaces-list.md)
+- [Every silent OpenAI agent with a neighbor got an extra call](bug-silent-agents-wake-neighbors.md)
+- [A repaired file was reported as damaged again](bug-stale-damage-report.md)
+- [Uploads through a frozen server blocked every large submission and restore](bug-stalled-uploads-kept-their-permits.md)
+- [A brief read error at startup halted an intact store until the next restart](bug-startup-read-error-halts-store.md)
+- [An exception that mentioned insufficient_funds counted as a spent quota](bug-step-error-taken-for-quota.md)
+- [An intact record store was discarded because its log was shorter](bug-store-discarded-for-a-shorter-log.md)
+- [One worker's stuck id lookup blocked the completion, pause and cancellation of every run](bug-stuck-lookup-blocks-barriers.md)
+- [The template check skipped everything after an index beyond its sample](bug-template-check-stops-early.md)
+- [Templates misordered amounts, took 1 for false and sent printf errors](bug-template-comparisons.md)
+- [Templates counted the bytes of a list, and took the id 7 for other than 7.0](bug-template-reads-bytes.md)
+- [Five tests failed when the machine was slow](bug-timing-assumptions-in-tests.md)
+- [A replica with a truncated or missing log segment still voted](bug-truncated-log-voted.md)
+- [Requests without the token held every HTTP socket](bug-unsent-body-holds-sockets.md)
+- [Refused TLS handshakes and early 429s counted as billed](bug-unsent-calls-billed.md)
+- [A truncated or contradictory backup looked complete](bug-unusable-backup-looks-complete.md)
+- [A restore that did not fit filled the disks and stopped the servers](bug-upload-filled-the-disks.md)
+- [OpenAI agents walked at half speed or far off their line](bug-walk-not-straight.md)
+- [One worker that could not open new connections stopped the run](bug-worker-without-new-connections.md)
+- [A scenario value such as #ff0000 or >5 was silently dropped](bug-yaml-drops-values.md)
