@@ -99,7 +99,8 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 	claim := "every step had the lockstep input"
 	if check.isRerun {
 		var callCount int64
-		callCount, err = check.countCalls(ctx)
+		var meanUsage map[string]float64
+		callCount, meanUsage, err = check.countCalls(ctx, spec.GetModel().GetBudget())
 		if err != nil {
 			return err
 		}
@@ -109,7 +110,7 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 			callCount, results = sampleSize, "a sample of "+formatCount(sampleSize)+" results"
 		}
 		claim += ", and the model repeated " + results
-		err = check.rerunModel(ctx, spec, callCount)
+		err = check.rerunModel(ctx, spec, callCount, meanUsage)
 	} else {
 		err = check.verifyRecords(ctx)
 	}
@@ -120,23 +121,39 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 	return err
 }
 
-// countCalls returns the number of checked steps that are not idle.
-func (check *verification) countCalls(ctx context.Context) (int64, error) {
+// countCalls returns the number of checked steps that are not idle, and their mean usage of each name in budget.
+func (check *verification) countCalls(
+	ctx context.Context, budget map[string]float64,
+) (callCount int64, meanUsage map[string]float64, err error) {
 	run, firstStep := check.run, check.config.LastTrustedStep+1
-	callCount := int64(check.lastStep-firstStep+1) * int64(run.AgentCount)
-	if run.IdleSteps == 0 || callCount == 0 {
-		return callCount, nil
-	}
+	callCount = int64(check.lastStep-firstStep+1) * int64(run.AgentCount)
 	selection := api.Selection{FirstStep: firstStep, LastStep: check.lastStep, Omitted: api.AllButPositions}
-	err := run.ScanStoredRecords(ctx, run.RunReference, selection, func(record *world.Record) error {
+	for name := range budget {
+		selection.Omitted.Costs = selection.Omitted.Costs && name == pb.CallsUsage
+	}
+	if run.IdleSteps == 0 && selection.Omitted.Costs || callCount == 0 {
+		return callCount, nil, nil
+	}
+	meanUsage = map[string]float64{}
+	err = run.ScanStoredRecords(ctx, run.RunReference, selection, func(record *world.Record) error {
 		callCount -= int64(record.IdleStepCount)
+		for _, usage := range record.Usage {
+			if usage.Name != pb.CallsUsage && budget[usage.Name] > 0 {
+				meanUsage[usage.Name] += usage.Amount
+			}
+		}
 		return nil
 	})
-	return callCount, err
+	for name := range meanUsage {
+		meanUsage[name] /= float64(callCount)
+	}
+	return callCount, meanUsage, err
 }
 
 // rerunModel is verifyRecords with callCount model calls, whose cost it reserves before the first one.
-func (check *verification) rerunModel(ctx context.Context, spec *pb.RunSpec, callCount int64) error {
+func (check *verification) rerunModel(
+	ctx context.Context, spec *pb.RunSpec, callCount int64, meanUsage map[string]float64,
+) error {
 	run, settings := check.run, spec.GetModel()
 	if callCount == 0 {
 		return check.verifyRecords(ctx)
@@ -155,9 +172,13 @@ func (check *verification) rerunModel(ctx context.Context, spec *pb.RunSpec, cal
 	if err != nil {
 		return newInputError("--rerun calls the model itself, so it needs a worker's environment and flags: %w", err)
 	}
+	expectedUsage := map[string]float64{}
+	for name, mean := range meanUsage {
+		expectedUsage[name] = mean * float64(callCount)
+	}
 	// An interrupted request could leave a reservation that is never released.
 	rerunID, reservation, err := run.ReserveRerun(
-		getAbortContext(ctx), run.RunReference, callCount, callCount*rerun.MaxAttemptCount)
+		getAbortContext(ctx), run.RunReference, callCount, callCount*rerun.MaxAttemptCount, expectedUsage)
 	if err != nil {
 		return err
 	}

@@ -441,9 +441,11 @@ type CreateRun struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RunUid uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
 	// Over all shards.
-	AgentCount    int32 `protobuf:"varint,2,opt,name=agent_count,json=agentCount,proto3" json:"agent_count,omitempty"`
-	FirstStep     int32 `protobuf:"varint,3,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
-	LastStep      int32 `protobuf:"varint,4,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	AgentCount int32 `protobuf:"varint,2,opt,name=agent_count,json=agentCount,proto3" json:"agent_count,omitempty"`
+	FirstStep  int32 `protobuf:"varint,3,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
+	LastStep   int32 `protobuf:"varint,4,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	// The maxNameCount of AddUsage. If 0, as in logs of format 4, a shard totals 256 names and ignores the others.
+	MaxUsageNames int32 `protobuf:"varint,12,opt,name=max_usage_names,json=maxUsageNames,proto3" json:"max_usage_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (x *CreateRun) GetFirstStep() int32 {
 func (x *CreateRun) GetLastStep() int32 {
 	if x != nil {
 		return x.LastStep
+	}
+	return 0
+}
+
+func (x *CreateRun) GetMaxUsageNames() int32 {
+	if x != nil {
+		return x.MaxUsageNames
 	}
 	return 0
 }
@@ -1077,14 +1086,15 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x10reopening_number\x18\x04 \x01(\x04R\x0freopeningNumber\x12\x1f\n" +
 	"\vlast_writer\x18\x05 \x01(\x06R\n" +
-	"lastWriter\"\x81\x01\n" +
+	"lastWriter\"\xa9\x01\n" +
 	"\tCreateRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1f\n" +
 	"\vagent_count\x18\x02 \x01(\x05R\n" +
 	"agentCount\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x03 \x01(\x05R\tfirstStep\x12\x1b\n" +
-	"\tlast_step\x18\x04 \x01(\x05R\blastStep\"\xaf\x01\n" +
+	"\tlast_step\x18\x04 \x01(\x05R\blastStep\x12&\n" +
+	"\x0fmax_usage_names\x18\f \x01(\x05R\rmaxUsageNames\"\xaf\x01\n" +
 	"\vStageAgents\x12-\n" +
 	"\x05batch\x18\x01 \x01(\v2\x17.outstep.v1.RecordBatchR\x05batch\x12\x1f\n" +
 	"\vfirst_agent\x18\x02 \x01(\x05R\n" +

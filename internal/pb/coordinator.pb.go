@@ -367,8 +367,10 @@ type ReserveRerunRequest struct {
 	// Random, so that the request can be repeated.
 	RerunId uint64 `protobuf:"fixed64,2,opt,name=rerun_id,json=rerunId,proto3" json:"rerun_id,omitempty"`
 	// The budgets must cover call_count calls. At most max_call_count are reserved.
-	CallCount     int64 `protobuf:"varint,3,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
-	MaxCallCount  int64 `protobuf:"varint,4,opt,name=max_call_count,json=maxCallCount,proto3" json:"max_call_count,omitempty"`
+	CallCount    int64 `protobuf:"varint,3,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	MaxCallCount int64 `protobuf:"varint,4,opt,name=max_call_count,json=maxCallCount,proto3" json:"max_call_count,omitempty"`
+	// By budgeted name, what the run itself paid for call_count calls of the selected steps.
+	ExpectedUsage map[string]float64 `protobuf:"bytes,5,rep,name=expected_usage,json=expectedUsage,proto3" json:"expected_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +431,13 @@ func (x *ReserveRerunRequest) GetMaxCallCount() int64 {
 		return x.MaxCallCount
 	}
 	return 0
+}
+
+func (x *ReserveRerunRequest) GetExpectedUsage() map[string]float64 {
+	if x != nil {
+		return x.ExpectedUsage
+	}
+	return nil
 }
 
 type SettleRerunRequest struct {
@@ -1672,13 +1681,17 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12%\n" +
-	"\x0erelaxed_limits\x18\x03 \x03(\tR\rrelaxedLimits\"\x8e\x01\n" +
+	"\x0erelaxed_limits\x18\x03 \x03(\tR\rrelaxedLimits\"\xab\x02\n" +
 	"\x13ReserveRerunRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x19\n" +
 	"\brerun_id\x18\x02 \x01(\x06R\arerunId\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\x03 \x01(\x03R\tcallCount\x12$\n" +
-	"\x0emax_call_count\x18\x04 \x01(\x03R\fmaxCallCount\"\xc3\x01\n" +
+	"\x0emax_call_count\x18\x04 \x01(\x03R\fmaxCallCount\x12Y\n" +
+	"\x0eexpected_usage\x18\x05 \x03(\v22.outstep.v1.ReserveRerunRequest.ExpectedUsageEntryR\rexpectedUsage\x1a@\n" +
+	"\x12ExpectedUsageEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc3\x01\n" +
 	"\x12SettleRerunRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x19\n" +
 	"\brerun_id\x18\x02 \x01(\x06R\arerunId\x12?\n" +
@@ -1809,7 +1822,7 @@ func file_outstep_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(RunAction)(0),                   // 0: outstep.v1.RunAction
 	(*SubmitRequest)(nil),            // 1: outstep.v1.SubmitRequest
@@ -1833,38 +1846,40 @@ var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(*LiveMap)(nil),                  // 19: outstep.v1.LiveMap
 	(*FindWorkersRequest)(nil),       // 20: outstep.v1.FindWorkersRequest
 	(*WorkerPresence)(nil),           // 21: outstep.v1.WorkerPresence
-	nil,                              // 22: outstep.v1.SettleRerunRequest.UsageEntry
-	nil,                              // 23: outstep.v1.LiveMap.RoomsEntry
-	(*RunSpec)(nil),                  // 24: outstep.v1.RunSpec
-	(*Message)(nil),                  // 25: outstep.v1.Message
-	(*ControlCondition)(nil),         // 26: outstep.v1.ControlCondition
-	(*Run)(nil),                      // 27: outstep.v1.Run
-	(*durationpb.Duration)(nil),      // 28: google.protobuf.Duration
+	nil,                              // 22: outstep.v1.ReserveRerunRequest.ExpectedUsageEntry
+	nil,                              // 23: outstep.v1.SettleRerunRequest.UsageEntry
+	nil,                              // 24: outstep.v1.LiveMap.RoomsEntry
+	(*RunSpec)(nil),                  // 25: outstep.v1.RunSpec
+	(*Message)(nil),                  // 26: outstep.v1.Message
+	(*ControlCondition)(nil),         // 27: outstep.v1.ControlCondition
+	(*Run)(nil),                      // 28: outstep.v1.Run
+	(*durationpb.Duration)(nil),      // 29: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
-	24, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
+	25, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
 	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
-	25, // 2: outstep.v1.SubmitRequest.carried_messages:type_name -> outstep.v1.Message
-	26, // 3: outstep.v1.SubmitRequest.condition:type_name -> outstep.v1.ControlCondition
-	27, // 4: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
-	22, // 5: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
-	0,  // 6: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
-	26, // 7: outstep.v1.ControlRunRequest.condition:type_name -> outstep.v1.ControlCondition
-	26, // 8: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
-	14, // 9: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
-	28, // 10: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
-	15, // 11: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
-	13, // 12: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
-	28, // 13: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
-	28, // 14: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	28, // 15: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
-	15, // 16: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	23, // 17: outstep.v1.LiveMap.rooms:type_name -> outstep.v1.LiveMap.RoomsEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	26, // 2: outstep.v1.SubmitRequest.carried_messages:type_name -> outstep.v1.Message
+	27, // 3: outstep.v1.SubmitRequest.condition:type_name -> outstep.v1.ControlCondition
+	28, // 4: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
+	22, // 5: outstep.v1.ReserveRerunRequest.expected_usage:type_name -> outstep.v1.ReserveRerunRequest.ExpectedUsageEntry
+	23, // 6: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
+	0,  // 7: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
+	27, // 8: outstep.v1.ControlRunRequest.condition:type_name -> outstep.v1.ControlCondition
+	27, // 9: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
+	14, // 10: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
+	29, // 11: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	15, // 12: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
+	13, // 13: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
+	29, // 14: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
+	29, // 15: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	29, // 16: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
+	15, // 17: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
+	24, // 18: outstep.v1.LiveMap.rooms:type_name -> outstep.v1.LiveMap.RoomsEntry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_coordinator_proto_init() }
@@ -1880,7 +1895,7 @@ func file_outstep_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_coordinator_proto_rawDesc), len(file_outstep_v1_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -532,9 +532,15 @@ type Reservation struct {
 	// The most that the rerun may spend.
 	Allowances map[string]float64 `protobuf:"bytes,1,rep,name=allowances,proto3" json:"allowances,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The mean cost of the run's own calls.
-	MeanCosts     map[string]float64 `protobuf:"bytes,2,rep,name=mean_costs,json=meanCosts,proto3" json:"mean_costs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MeanCosts map[string]float64 `protobuf:"bytes,2,rep,name=mean_costs,json=meanCosts,proto3" json:"mean_costs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Spending.MaxCost, which is 0 unless the budget is exact.
+	MaxCosts map[string]float64 `protobuf:"bytes,3,rep,name=max_costs,json=maxCosts,proto3" json:"max_costs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Model.ComputeCostCeiling.
+	CostCeilings map[string]float64 `protobuf:"bytes,4,rep,name=cost_ceilings,json=costCeilings,proto3" json:"cost_ceilings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// What was left of the budget besides the allowance.
+	UnreservedAmounts map[string]float64 `protobuf:"bytes,5,rep,name=unreserved_amounts,json=unreservedAmounts,proto3" json:"unreserved_amounts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Reservation) Reset() {
@@ -581,6 +587,27 @@ func (x *Reservation) GetMeanCosts() map[string]float64 {
 	return nil
 }
 
+func (x *Reservation) GetMaxCosts() map[string]float64 {
+	if x != nil {
+		return x.MaxCosts
+	}
+	return nil
+}
+
+func (x *Reservation) GetCostCeilings() map[string]float64 {
+	if x != nil {
+		return x.CostCeilings
+	}
+	return nil
+}
+
+func (x *Reservation) GetUnreservedAmounts() map[string]float64 {
+	if x != nil {
+		return x.UnreservedAmounts
+	}
+	return nil
+}
+
 // Ledger bounds a run's spending from above: until the next version is saved, at
 // most calls + reserved_calls calls can have been billed.
 type Ledger struct {
@@ -604,8 +631,10 @@ type Ledger struct {
 	CostSamples map[string]*CostSample `protobuf:"bytes,10,rep,name=cost_samples,json=costSamples,proto3" json:"cost_samples,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// No part of the bound: what the next coordinator should know about the run's endpoints, by their hash.
 	EndpointLimits map[uint64]*EndpointLimits `protobuf:"bytes,14,rep,name=endpoint_limits,json=endpointLimits,proto3" json:"endpoint_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No part of the bound either: the unsaved steps of a paused run that have had a response refused.
+	KeyVariants   []*KeyVariant `protobuf:"bytes,21,rep,name=key_variants,json=keyVariants,proto3" json:"key_variants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -715,6 +744,74 @@ func (x *Ledger) GetEndpointLimits() map[uint64]*EndpointLimits {
 	return nil
 }
 
+func (x *Ledger) GetKeyVariants() []*KeyVariant {
+	if x != nil {
+		return x.KeyVariants
+	}
+	return nil
+}
+
+// KeyVariant is the Task.key_variant of a step's next attempt.
+type KeyVariant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Agent         int32                  `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	Step          int32                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Variant       uint64                 `protobuf:"varint,3,opt,name=variant,proto3" json:"variant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyVariant) Reset() {
+	*x = KeyVariant{}
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyVariant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyVariant) ProtoMessage() {}
+
+func (x *KeyVariant) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyVariant.ProtoReflect.Descriptor instead.
+func (*KeyVariant) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *KeyVariant) GetAgent() int32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *KeyVariant) GetStep() int32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *KeyVariant) GetVariant() uint64 {
+	if x != nil {
+		return x.Variant
+	}
+	return 0
+}
+
 // EndpointLimits is what admission control has learned about one endpoint.
 type EndpointLimits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -736,7 +833,7 @@ type EndpointLimits struct {
 
 func (x *EndpointLimits) Reset() {
 	*x = EndpointLimits{}
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +845,7 @@ func (x *EndpointLimits) String() string {
 func (*EndpointLimits) ProtoMessage() {}
 
 func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +858,7 @@ func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointLimits.ProtoReflect.Descriptor instead.
 func (*EndpointLimits) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EndpointLimits) GetWindow() float32 {
@@ -824,14 +921,18 @@ type CostSample struct {
 	// The responses that resemble those but lack the name. Their cost is unknown.
 	UnreportedCount int64 `protobuf:"varint,4,opt,name=unreported_count,json=unreportedCount,proto3" json:"unreported_count,omitempty"`
 	// The highest amount that one response has reported.
-	HighestCost   float64 `protobuf:"fixed64,5,opt,name=highest_cost,json=highestCost,proto3" json:"highest_cost,omitempty"`
+	HighestCost float64 `protobuf:"fixed64,5,opt,name=highest_cost,json=highestCost,proto3" json:"highest_cost,omitempty"`
+	// Absent until a coordinator has started the run with this budget.
+	ReportedCosts *ReportedCosts `protobuf:"bytes,6,opt,name=reported_costs,json=reportedCosts,proto3" json:"reported_costs,omitempty"`
+	// The maximum cost in the latest settings that had one. No call of unknown cost is charged less.
+	MaxCost       float64 `protobuf:"fixed64,7,opt,name=max_cost,json=maxCost,proto3" json:"max_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CostSample) Reset() {
 	*x = CostSample{}
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +944,7 @@ func (x *CostSample) String() string {
 func (*CostSample) ProtoMessage() {}
 
 func (x *CostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +957,7 @@ func (x *CostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostSample.ProtoReflect.Descriptor instead.
 func (*CostSample) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CostSample) GetTotal() float64 {
@@ -894,6 +995,84 @@ func (x *CostSample) GetHighestCost() float64 {
 	return 0
 }
 
+func (x *CostSample) GetReportedCosts() *ReportedCosts {
+	if x != nil {
+		return x.ReportedCosts
+	}
+	return nil
+}
+
+func (x *CostSample) GetMaxCost() float64 {
+	if x != nil {
+		return x.MaxCost
+	}
+	return 0
+}
+
+// ReportedCosts counts one usage name from the reports of calls, whether or not they produced a record.
+// A call whose report a crash has lost is not in call_count, so its cost stays unknown.
+type ReportedCosts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Total float64                `protobuf:"fixed64,1,opt,name=total,proto3" json:"total,omitempty"`
+	// Includes free steps and CostSample.unreported_count.
+	CallCount int64 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	// What calls of unknown cost may have cost above CostSample.max_cost, because they started under a higher one.
+	Surcharge     float64 `protobuf:"fixed64,3,opt,name=surcharge,proto3" json:"surcharge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportedCosts) Reset() {
+	*x = ReportedCosts{}
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportedCosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportedCosts) ProtoMessage() {}
+
+func (x *ReportedCosts) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportedCosts.ProtoReflect.Descriptor instead.
+func (*ReportedCosts) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReportedCosts) GetTotal() float64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *ReportedCosts) GetCallCount() int64 {
+	if x != nil {
+		return x.CallCount
+	}
+	return 0
+}
+
+func (x *ReportedCosts) GetSurcharge() float64 {
+	if x != nil {
+		return x.Surcharge
+	}
+	return 0
+}
+
 // ModelChange records a resubmission with a setting that can change answers.
 type ModelChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -910,7 +1089,7 @@ type ModelChange struct {
 
 func (x *ModelChange) Reset() {
 	*x = ModelChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1101,7 @@ func (x *ModelChange) String() string {
 func (*ModelChange) ProtoMessage() {}
 
 func (x *ModelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1114,7 @@ func (x *ModelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelChange.ProtoReflect.Descriptor instead.
 func (*ModelChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ModelChange) GetMinStep() int32 {
@@ -1003,7 +1182,7 @@ type RunSpec struct {
 
 func (x *RunSpec) Reset() {
 	*x = RunSpec{}
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1194,7 @@ func (x *RunSpec) String() string {
 func (*RunSpec) ProtoMessage() {}
 
 func (x *RunSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1207,7 @@ func (x *RunSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSpec.ProtoReflect.Descriptor instead.
 func (*RunSpec) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunSpec) GetSeed() uint64 {
@@ -1179,7 +1358,7 @@ type ForkOrigin struct {
 
 func (x *ForkOrigin) Reset() {
 	*x = ForkOrigin{}
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1370,7 @@ func (x *ForkOrigin) String() string {
 func (*ForkOrigin) ProtoMessage() {}
 
 func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1383,7 @@ func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkOrigin.ProtoReflect.Descriptor instead.
 func (*ForkOrigin) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ForkOrigin) GetRun() string {
@@ -1246,7 +1425,7 @@ type ParamChange struct {
 
 func (x *ParamChange) Reset() {
 	*x = ParamChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1437,7 @@ func (x *ParamChange) String() string {
 func (*ParamChange) ProtoMessage() {}
 
 func (x *ParamChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1450,7 @@ func (x *ParamChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParamChange.ProtoReflect.Descriptor instead.
 func (*ParamChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ParamChange) GetStep() int32 {
@@ -1318,7 +1497,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[11]
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1509,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[11]
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1522,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -1506,19 +1685,31 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aX\n" +
 	"\x11ReservationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.outstep.v1.ReservationR\x05value:\x028\x01\"\x9a\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.outstep.v1.ReservationR\x05value:\x028\x01\"\xd1\x05\n" +
 	"\vReservation\x12G\n" +
 	"\n" +
 	"allowances\x18\x01 \x03(\v2'.outstep.v1.Reservation.AllowancesEntryR\n" +
 	"allowances\x12E\n" +
 	"\n" +
-	"mean_costs\x18\x02 \x03(\v2&.outstep.v1.Reservation.MeanCostsEntryR\tmeanCosts\x1a=\n" +
+	"mean_costs\x18\x02 \x03(\v2&.outstep.v1.Reservation.MeanCostsEntryR\tmeanCosts\x12B\n" +
+	"\tmax_costs\x18\x03 \x03(\v2%.outstep.v1.Reservation.MaxCostsEntryR\bmaxCosts\x12N\n" +
+	"\rcost_ceilings\x18\x04 \x03(\v2).outstep.v1.Reservation.CostCeilingsEntryR\fcostCeilings\x12]\n" +
+	"\x12unreserved_amounts\x18\x05 \x03(\v2..outstep.v1.Reservation.UnreservedAmountsEntryR\x11unreservedAmounts\x1a=\n" +
 	"\x0fAllowancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a<\n" +
 	"\x0eMeanCostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x9f\x06\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a;\n" +
+	"\rMaxCostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a?\n" +
+	"\x11CostCeilingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aD\n" +
+	"\x16UnreservedAmountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xda\x06\n" +
 	"\x06Ledger\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12%\n" +
@@ -1532,7 +1723,8 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x16unmeasured_saved_calls\x18\b \x01(\x03R\x14unmeasuredSavedCalls\x12F\n" +
 	"\fcost_samples\x18\n" +
 	" \x03(\v2#.outstep.v1.Ledger.CostSamplesEntryR\vcostSamples\x12O\n" +
-	"\x0fendpoint_limits\x18\x0e \x03(\v2&.outstep.v1.Ledger.EndpointLimitsEntryR\x0eendpointLimits\x1a?\n" +
+	"\x0fendpoint_limits\x18\x0e \x03(\v2&.outstep.v1.Ledger.EndpointLimitsEntryR\x0eendpointLimits\x129\n" +
+	"\fkey_variants\x18\x15 \x03(\v2\x16.outstep.v1.KeyVariantR\vkeyVariants\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aV\n" +
@@ -1541,7 +1733,12 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.CostSampleR\x05value:\x028\x01\x1a]\n" +
 	"\x13EndpointLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.outstep.v1.EndpointLimitsR\x05value:\x028\x01\"\xc7\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.outstep.v1.EndpointLimitsR\x05value:\x028\x01\"P\n" +
+	"\n" +
+	"KeyVariant\x12\x14\n" +
+	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x05R\x04step\x12\x18\n" +
+	"\avariant\x18\x03 \x01(\x04R\avariant\"\xc7\x02\n" +
 	"\x0eEndpointLimits\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x02R\x06window\x12:\n" +
 	"\x19saturated_latency_seconds\x18\x02 \x01(\x02R\x17saturatedLatencySeconds\x12(\n" +
@@ -1549,14 +1746,21 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x10concurrent_calls\x18\x04 \x01(\x02R\x0fconcurrentCalls\x12/\n" +
 	"\x13rejection_tolerance\x18\x05 \x01(\x02R\x12rejectionTolerance\x12#\n" +
 	"\rpause_seconds\x18\x06 \x01(\x02R\fpauseSeconds\x126\n" +
-	"\x17remaining_pause_seconds\x18\a \x01(\x02R\x15remainingPauseSeconds\"\xc9\x01\n" +
+	"\x17remaining_pause_seconds\x18\a \x01(\x02R\x15remainingPauseSeconds\"\xa6\x02\n" +
 	"\n" +
 	"CostSample\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12%\n" +
 	"\x0eresponse_count\x18\x02 \x01(\x03R\rresponseCount\x120\n" +
 	"\x14paid_latency_seconds\x18\x03 \x01(\x01R\x12paidLatencySeconds\x12)\n" +
 	"\x10unreported_count\x18\x04 \x01(\x03R\x0funreportedCount\x12!\n" +
-	"\fhighest_cost\x18\x05 \x01(\x01R\vhighestCost\"\x8e\x01\n" +
+	"\fhighest_cost\x18\x05 \x01(\x01R\vhighestCost\x12@\n" +
+	"\x0ereported_costs\x18\x06 \x01(\v2\x19.outstep.v1.ReportedCostsR\rreportedCosts\x12\x19\n" +
+	"\bmax_cost\x18\a \x01(\x01R\amaxCost\"b\n" +
+	"\rReportedCosts\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1d\n" +
+	"\n" +
+	"call_count\x18\x02 \x01(\x03R\tcallCount\x12\x1c\n" +
+	"\tsurcharge\x18\x03 \x01(\x01R\tsurcharge\"\x8e\x01\n" +
 	"\vModelChange\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12 \n" +
@@ -1653,7 +1857,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
@@ -1664,61 +1868,71 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(*Reruns)(nil),              // 6: outstep.v1.Reruns
 	(*Reservation)(nil),         // 7: outstep.v1.Reservation
 	(*Ledger)(nil),              // 8: outstep.v1.Ledger
-	(*EndpointLimits)(nil),      // 9: outstep.v1.EndpointLimits
-	(*CostSample)(nil),          // 10: outstep.v1.CostSample
-	(*ModelChange)(nil),         // 11: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 12: outstep.v1.RunSpec
-	(*ForkOrigin)(nil),          // 13: outstep.v1.ForkOrigin
-	(*ParamChange)(nil),         // 14: outstep.v1.ParamChange
-	(*Model)(nil),               // 15: outstep.v1.Model
-	nil,                         // 16: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 17: outstep.v1.Reruns.UsageEntry
-	nil,                         // 18: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 19: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 20: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 21: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 22: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 23: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 24: outstep.v1.Model.BudgetEntry
-	nil,                         // 25: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 26: outstep.v1.Model.MaxUsagePerCallEntry
-	(*OpenAI)(nil),              // 27: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 28: google.protobuf.Duration
+	(*KeyVariant)(nil),          // 9: outstep.v1.KeyVariant
+	(*EndpointLimits)(nil),      // 10: outstep.v1.EndpointLimits
+	(*CostSample)(nil),          // 11: outstep.v1.CostSample
+	(*ReportedCosts)(nil),       // 12: outstep.v1.ReportedCosts
+	(*ModelChange)(nil),         // 13: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 14: outstep.v1.RunSpec
+	(*ForkOrigin)(nil),          // 15: outstep.v1.ForkOrigin
+	(*ParamChange)(nil),         // 16: outstep.v1.ParamChange
+	(*Model)(nil),               // 17: outstep.v1.Model
+	nil,                         // 18: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 19: outstep.v1.Reruns.UsageEntry
+	nil,                         // 20: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 21: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 22: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 23: outstep.v1.Reservation.MaxCostsEntry
+	nil,                         // 24: outstep.v1.Reservation.CostCeilingsEntry
+	nil,                         // 25: outstep.v1.Reservation.UnreservedAmountsEntry
+	nil,                         // 26: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 27: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 28: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 29: outstep.v1.Model.BudgetEntry
+	nil,                         // 30: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 31: outstep.v1.Model.MaxUsagePerCallEntry
+	(*OpenAI)(nil),              // 32: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 33: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	12, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	14, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	11, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	16, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	13, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	18, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	8,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	6,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	17, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	18, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	19, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	20, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	21, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	22, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	23, // 12: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
-	1,  // 13: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	15, // 14: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	14, // 15: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
-	13, // 16: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
-	2,  // 17: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	27, // 18: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	28, // 19: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	28, // 20: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	24, // 21: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	25, // 22: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	26, // 23: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	3,  // 24: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	7,  // 25: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	10, // 26: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	9,  // 27: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	19, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	20, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	21, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	22, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	23, // 10: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
+	24, // 11: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
+	25, // 12: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
+	26, // 13: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	27, // 14: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	28, // 15: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	9,  // 16: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
+	12, // 17: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
+	1,  // 18: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
+	17, // 19: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	16, // 20: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	15, // 21: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
+	2,  // 22: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	32, // 23: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	33, // 24: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	33, // 25: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	29, // 26: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	30, // 27: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	31, // 28: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	3,  // 29: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	7,  // 30: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	11, // 31: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	10, // 32: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -1734,7 +1948,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -23,6 +24,23 @@ const (
 
 // CachedTokensUsage is the part of PromptTokensUsage that the model server read from its prefix cache.
 const CachedTokensUsage = "cached_tokens"
+
+const (
+	// MaxUsageNames bounds the totals in a shard's progress and in a ledger.
+	MaxUsageNames = 4096
+	// OtherUsage is the total of all further names.
+	OtherUsage = "(other names)"
+)
+
+// AddUsage adds amount to the total of name, or to OtherUsage if name is new and totals has maxNameCount names.
+// The total stays finite, so that JSON can encode it.
+func AddUsage(totals map[string]float64, name string, amount float64, maxNameCount int) {
+	total, exists := totals[name]
+	if !exists && len(totals) >= maxNameCount {
+		name, total = OtherUsage, totals[OtherUsage]
+	}
+	totals[name] = max(-math.MaxFloat64, min(total+amount, math.MaxFloat64))
+}
 
 // MayBeBilled is false if the model is known not to have executed the call.
 func (report *CallReport) MayBeBilled() bool {
@@ -98,6 +116,8 @@ type Spending struct {
 	Total float64
 	// RerunTotal is what verification has spent or reserved besides.
 	RerunTotal float64
+	// Surcharge is what the unmeasured calls may have cost above MaxCost, because they started under a higher one.
+	Surcharge float64
 	// IsReported is false until a response has contained Name.
 	IsReported bool
 	// A call is measured if its cost is known.
@@ -106,8 +126,21 @@ type Spending struct {
 	Sample *CostSample
 }
 
-// ComputeSpending returns the state of the budget for one usage name.
+// ComputeSpending returns the state of the budget for one usage name: the higher of two counts. The records include
+// the costs whose reports a crash has lost, but only the reports show which responses lack the name.
 func (run *Run) ComputeSpending(name string, progress *Progress) Spending {
+	fromRecords := run.ComputeRecordedSpending(name, progress)
+	fromReports := fromRecords.RecountFromReports()
+	// Sums of the same fractions differ with their order.
+	const minDifferenceInCalls = 1e-6
+	if fromReports.EstimateTotal()-fromRecords.EstimateTotal() > minDifferenceInCalls*fromRecords.GetUnknownCost() {
+		return fromReports
+	}
+	return fromRecords
+}
+
+// ComputeRecordedSpending is ComputeSpending for the totals of ComputeUsage alone, in which every record is measured.
+func (run *Run) ComputeRecordedSpending(name string, progress *Progress) Spending {
 	spending := Spending{Name: name, Limit: run.GetSpec().GetModel().GetBudget()[name]}
 	spending.RerunTotal = run.GetReruns().ComputeTotal(name)
 	callCount := run.CountCalls(progress)
@@ -126,8 +159,48 @@ func (run *Run) ComputeSpending(name string, progress *Progress) Spending {
 	}
 	spending.UnmeasuredCallCount = run.CountUnmeasuredCalls(progress)
 	spending.MeasuredCallCount = callCount - spending.UnmeasuredCallCount
+	spending.IsReported = spending.IsReported || spending.Sample.GetReportedCosts().GetTotal() > 0
 	return spending
 }
+
+// RecountFromReports replaces the counts of the records with those of Sample, in which a call is measured only if its
+// report showed its cost for Name.
+func (spending Spending) RecountFromReports() Spending {
+	sample, callCount := spending.Sample, spending.MeasuredCallCount+spending.UnmeasuredCallCount
+	if reported := sample.GetReportedCosts(); reported != nil {
+		measuredCount, lostTotal := float64(reported.GetCallCount()), spending.Total-reported.GetTotal()
+		if spending.MaxCost == 0 && lostTotal > 0 {
+			// The mean may be too low for the lost reports. So their recorded total counts, for the fewest calls.
+			measuredCount += math.Round(lostTotal / sample.GetHighestCost())
+		} else {
+			spending.Total = reported.GetTotal()
+		}
+		spending.MeasuredCallCount = int64(min(measuredCount, float64(callCount)))
+		spending.Surcharge = reported.GetSurcharge()
+	}
+	spending.UnmeasuredCallCount = callCount - spending.MeasuredCallCount
+	if spending.MaxCost > 0 {
+		spending.MeasuredCallCount -= sample.GetUnreportedCount()
+		spending.UnmeasuredCallCount += sample.GetUnreportedCount()
+		spending.Surcharge += spending.GetMaxCostReduction() * float64(spending.UnmeasuredCallCount)
+	}
+	return spending
+}
+
+// GetMaxCostReduction returns how far the settings have lowered MaxCost since the ledger last recorded it.
+func (spending Spending) GetMaxCostReduction() float64 {
+	return max(0, spending.Sample.GetMaxCost()-spending.MaxCost)
+}
+
+// RecordMaxCosts raises each CostSample.MaxCost to that of the settings. It precedes a change of the settings.
+func (run *Run) RecordMaxCosts() {
+	for name, sample := range run.GetLedger().GetCostSamples() {
+		sample.MaxCost = max(sample.GetMaxCost(), run.GetSpec().GetModel().getMaxCost(name))
+	}
+}
+
+// HasMaxCost reports whether a budget for name is exact.
+func (model *Model) HasMaxCost(name string) bool { return model.getMaxCost(name) > 0 }
 
 // getMaxCost returns the most that the settings allow one call to add to a total, or 0 if they do not bound it.
 func (model *Model) getMaxCost(name string) float64 {
@@ -181,7 +254,8 @@ func (spending Spending) GetUnknownCost() float64 {
 
 // EstimateTotal returns all that counts against Limit.
 func (spending Spending) EstimateTotal() float64 {
-	return spending.Total + spending.RerunTotal + spending.GetUnknownCost()*float64(spending.UnmeasuredCallCount)
+	return spending.Total + spending.RerunTotal + spending.Surcharge +
+		spending.GetUnknownCost()*float64(spending.UnmeasuredCallCount)
 }
 
 // IsExhausted reports whether the budget allows no further call.
@@ -212,6 +286,8 @@ func (spending Spending) FormatExhaustion() string {
 		text += fmt.Sprintf(", plus %d calls of unknown cost", spending.UnmeasuredCallCount)
 		if spending.MaxCost == 0 {
 			text += ", each counted at the mean"
+		} else if spending.Surcharge > 0 {
+			text += " (counted at the maximum under which each started)"
 		}
 	}
 	if spending.RerunTotal > 0 {

@@ -26,7 +26,7 @@ func TestBudgetHoldsWhenOnlyFreeStepsReportItsName(t *testing.T) {
 	})
 	settings := model.buildHTTPSettings(object{"budget": object{"tokens": 20_000}})
 	status := c.runUntilStop("town", buildScenario(buildAgents(20, nil), 21, settings))
-	require.Equal(knownbug.ExpectFailure(t), "paused", status.State, "usage %v with budget.tokens=20000", status.Usage)
+	require.Equal(t, "paused", status.State, "usage %v with budget.tokens=20000", status.Usage)
 }
 
 func TestExactBudgetCountsAFailureThatReportsAnotherName(t *testing.T) {
@@ -44,7 +44,7 @@ func TestExactBudgetCountsAFailureThatReportsAnotherName(t *testing.T) {
 		"budget": object{"tokens": 100 * affordableCallCount}, "max_usage_per_call": object{"tokens": 100},
 	})
 	c.runUntilStop("town", buildScenario(buildAgents(1, nil), 50, settings))
-	require.LessOrEqual(knownbug.ExpectFailure(t), model.callCount.Load(), int64(affordableCallCount), "paid calls")
+	require.LessOrEqual(t, model.callCount.Load(), int64(affordableCallCount), "paid calls")
 }
 
 func TestLoweringMaxTokensDoesNotRepriceEarlierCalls(t *testing.T) {
@@ -68,7 +68,7 @@ func TestLoweringMaxTokensDoesNotRepriceEarlierCalls(t *testing.T) {
 	c.submitRun("town", scenario, "--set", "model.openai.max_tokens=200", "--allow-model-change")
 	c.tryCommand("resume", "town")
 	c.waitForStop("town")
-	require.LessOrEqual(knownbug.ExpectFailure(t), spentTokens.Load(), int64(budget), "spent tokens")
+	require.LessOrEqual(t, spentTokens.Load(), int64(budget), "spent tokens")
 }
 
 func TestExactBudgetCountsRepliesWithoutUsageAfterAFailover(t *testing.T) {
@@ -93,7 +93,7 @@ func TestExactBudgetCountsRepliesWithoutUsageAfterAFailover(t *testing.T) {
 	time.Sleep(300 * time.Millisecond) // The worker sends its reports to the frozen coordinator.
 	cluster.Kill(leader)
 	c.waitForStop("town")
-	require.LessOrEqual(knownbug.ExpectFailure(t), model.callCount.Load(), int64(affordableCallCount), "paid calls")
+	require.LessOrEqual(t, model.callCount.Load(), int64(affordableCallCount), "paid calls")
 }
 
 func TestResubmissionKeepsLimitsThatItDoesNotName(t *testing.T) {
@@ -115,7 +115,7 @@ func TestEveryUsageNameIsTotaledOrRefused(t *testing.T) {
 	settings := startMeteredModel(t, func(call *modelCall) object { return object{"tokens." + call.Agent.ID: 1} })
 	status := c.runUntilStop("town", buildScenario(buildAgents(300, nil), 1, settings))
 	delete(status.Usage, "calls")
-	require.GreaterOrEqual(knownbug.ExpectFailure(t), len(status.Usage), status.SavedSteps, "names with a total")
+	require.GreaterOrEqual(t, len(status.Usage), status.SavedSteps, "names with a total")
 }
 
 func TestStepErrorThatMentionsFundsIsNoSpentQuota(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestRerunReportsNoDifferenceBeforeAModelChange(t *testing.T) {
@@ -42,7 +41,7 @@ func TestRerunOfExpensiveStepsKeepsTheBudget(t *testing.T) {
 	c.submitRun("town", scenario, "--set", fmt.Sprint("model.budget.tokens=", budget))
 	require.Less(t, spentTokens.Load(), int64(budget))
 	c.tryCommand("verify", "town", "--rerun", "--steps", "20")
-	require.LessOrEqual(knownbug.ExpectFailure(t), spentTokens.Load(), int64(budget+8*lastStepTokens), "spent tokens")
+	require.LessOrEqual(t, spentTokens.Load(), int64(budget+8*lastStepTokens), "spent tokens")
 }
 
 func TestRerunKeepsCallsPerEndpoint(t *testing.T) {

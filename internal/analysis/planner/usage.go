@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxUsageNameCount is the number of names that a run totals.
-	maxUsageNameCount = 256
+	maxUsageNameCount = pb.MaxUsageNames
 	// A rise counts as growth if it exceeds minSignificance standard errors.
 	minSignificance = 3
 )

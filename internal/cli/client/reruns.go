@@ -16,10 +16,12 @@ import (
 
 // ReserveRerun withholds from the run's budgets the cost of at least callCount and at most maxCallCount calls.
 func (client *Client) ReserveRerun(
-	ctx context.Context, run api.RunReference, callCount, maxCallCount int64,
+	ctx context.Context, run api.RunReference, callCount, maxCallCount int64, expectedUsage map[string]float64,
 ) (rerunID uint64, reservation *pb.Reservation, err error) {
 	rerunID, reservation = rand.Uint64(), &pb.Reservation{}
-	message := &pb.ReserveRerunRequest{RerunId: rerunID, CallCount: callCount, MaxCallCount: maxCallCount}
+	message := &pb.ReserveRerunRequest{
+		RerunId: rerunID, CallCount: callCount, MaxCallCount: maxCallCount, ExpectedUsage: expectedUsage,
+	}
 	return rerunID, reservation, client.postMessage(ctx, buildRunPath(run, "/reruns/reserve"), message, reservation)
 }
 

@@ -122,14 +122,14 @@ func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (mo
 	result, err := rerun.caller.Call(ctx, attempt)
 	spent := cost{
 		usage: result.Usage, latency: result.Latency, mayBeFree: rerun.hasFreeResponses,
-		hasContent: result.Output != nil || result.Send != nil ||
+		hasContent: result.Output != nil || result.Send != nil || len(result.Usage) > 0 ||
 			!bytes.Equal(result.Public, attempt.Request.Agent.Public) ||
 			!bytes.Equal(result.Private, attempt.Request.Agent.Private),
 	}
 	if failure, ok := errors.AsType[*model.Error](err); ok {
 		spent = cost{usage: failure.Usage, isUnbilled: !failure.MayBeBilled()}
 	}
-	rerun.pacer.addUsage(spent.usage)
+	rerun.pacer.addUsage(spent)
 	rerun.meter.endCall(spent)
 	return result, err
 }

@@ -86,8 +86,22 @@ func (meter *meter) findExhausted() string {
 			meanCost == 0 && meter.totals[name].measuredCount == 0 && meter.runningCount > 0 {
 			return name
 		}
+		if meter.mayExceedBudget(name, total, meanCost) {
+			return name
+		}
 	}
 	return ""
+}
+
+// mayExceedBudget reports whether another call could make more than pb.MaxExcessCalls pass an estimated budget.
+func (meter *meter) mayExceedBudget(name string, total, meanCost float64) bool {
+	reservation, unknownCount := meter.reservation, meter.runningCount
+	if meanCost == 0 { // total charges the calls that have ended without a cost nothing.
+		unknownCount = meter.billedCount - meter.totals[name].measuredCount
+	}
+	margin := max(0, reservation.GetCostCeilings()[name]-meanCost) * float64(unknownCount)
+	return unknownCount >= pb.MaxExcessCalls &&
+		total+margin >= reservation.GetAllowances()[name]+reservation.GetUnreservedAmounts()[name]
 }
 
 // roundingMargin admits the call that reaches an allowance exactly, whatever the order of the additions.
@@ -119,7 +133,9 @@ func (meter *meter) endCall(cost cost) {
 		meter.billedCount--
 	} else {
 		for name, total := range meter.totals {
-			total.addCall(name, cost)
+			counted := cost
+			counted.mayBeFree = cost.mayBeFree && meter.reservation.GetMaxCosts()[name] == 0
+			total.addCall(name, counted)
 		}
 	}
 	meter.callEnded.Broadcast()

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"outstep/internal/pb"
-	"outstep/internal/world"
 )
 
 // trialRate applies under a limit on usage until a response shows what a call costs.
@@ -21,12 +20,17 @@ type pacer struct {
 	// waitMutex admits one waiter, so that a new rate applies to all others.
 	waitMutex sync.Mutex
 
-	mutex  sync.Mutex
-	totals map[string]float64
+	mutex sync.Mutex
+	// totals has an element for each limit on usage.
+	totals      map[string]*usageTotal
+	billedCount int
 }
 
 func newPacer(settings *pb.Model) *pacer {
-	created := &pacer{settings: settings, totals: map[string]float64{}}
+	created := &pacer{settings: settings, totals: map[string]*usageTotal{}}
+	for name := range settings.GetMaxUsagePerSecond() {
+		created.totals[name] = &usageTotal{}
+	}
 	created.limiter = rate.NewLimiter(created.computeRate(), 1)
 	return created
 }
@@ -34,10 +38,13 @@ func newPacer(settings *pb.Model) *pacer {
 func (pacer *pacer) computeRate() rate.Limit {
 	limit := cmp.Or(rate.Limit(pacer.settings.GetMaxCallsPerSecond()), rate.Inf)
 	for name, usageRate := range pacer.settings.GetMaxUsagePerSecond() {
-		if callCount := pacer.totals[pb.CallsUsage]; callCount == 0 {
+		switch total := pacer.totals[name]; {
+		case pacer.billedCount == 0:
 			limit = min(limit, trialRate)
-		} else if total := pacer.totals[name]; total > 0 {
-			limit = min(limit, rate.Limit(usageRate*callCount/total))
+		case name == pb.CallsUsage:
+			limit = min(limit, rate.Limit(usageRate))
+		case total.sample.Total > 0: // A call of unknown cost does not lower the mean.
+			limit = min(limit, rate.Limit(usageRate*float64(total.measuredCount)/total.sample.Total))
 		}
 	}
 	return limit
@@ -49,14 +56,15 @@ func (pacer *pacer) waitForStart(ctx context.Context) error {
 	return pacer.limiter.Wait(ctx)
 }
 
-func (pacer *pacer) addUsage(usage []world.Usage) {
+func (pacer *pacer) addUsage(spent cost) {
+	if spent.isUnbilled {
+		return
+	}
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	pacer.totals[pb.CallsUsage]++
-	for _, entry := range usage {
-		if entry.Name != pb.CallsUsage && pacer.settings.GetMaxUsagePerSecond()[entry.Name] > 0 {
-			pacer.totals[entry.Name] += entry.Amount
-		}
+	pacer.billedCount++
+	for name, total := range pacer.totals {
+		total.addCall(name, spent)
 	}
 	pacer.limiter.SetLimit(pacer.computeRate())
 }

@@ -86,3 +86,25 @@ func TestTheMeterChargesOnlyTheSlowResponsesWithoutUsage(t *testing.T) {
 	}
 	require.Equal(t, map[string]float64{"tokens": 30}, meter.getSpending())
 }
+
+func TestTheMeterAdmitsMoreThanEightCallsOnlyIfTheBudgetCoversTheCeiling(t *testing.T) {
+	for unreserved, expectedCount := range map[float64]int64{0: 8, 490_000: 50} {
+		meter := newMeter(&pb.Reservation{
+			Allowances: map[string]float64{"tokens": 10_000}, MeanCosts: map[string]float64{"tokens": 10},
+			CostCeilings:      map[string]float64{"tokens": 10_000},
+			UnreservedAmounts: map[string]float64{"tokens": unreserved},
+		})
+		for meter.findExhausted() == "" {
+			require.NoError(t, meter.startCall())
+		}
+		require.Equal(t, expectedCount, meter.runningCount)
+	}
+}
+
+func TestTheMeterOfAnExactBudgetChargesEveryResponseWithoutUsage(t *testing.T) {
+	maxCosts := map[string]float64{"tokens": 10}
+	meter := newMeter(&pb.Reservation{Allowances: maxCosts, MeanCosts: maxCosts, MaxCosts: maxCosts})
+	require.NoError(t, meter.startCall())
+	meter.endCall(cost{mayBeFree: true})
+	require.Error(t, meter.startCall())
+}

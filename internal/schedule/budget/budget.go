@@ -23,14 +23,7 @@ import (
 // higher. While no call costs more than the ceiling, at most minTrialCalls calls pass the budget.
 // journal/budgets.md compares the alternatives.
 const (
-	// maxAssumedCost is a long prompt in tokens.
-	maxAssumedCost = 10_000
-	// A total with fractions, such as dollars, has no known scale. Its ceiling is this multiple of its highest cost.
-	fractionalCostMargin = 100
-	// After n calls of equal cost, in any unit, the cost is assumed to rise at most costIncreaseScale/n times within
-	// one latency, or minCostIncrease times. So a budget that pays for under 5,600 such calls never relies on that.
-	costIncreaseScale, minCostIncrease = 1e6, 10
-	minTrialCalls                      = 8
+	maxAssumedCost, minTrialCalls = pb.MaxAssumedCost, pb.MaxExcessCalls
 	// A budget whose name no response has reported allows minTrialCalls to maxTrialCalls responses,
 	// which are assumed to cost at least typicalCost, an ordinary prompt in tokens.
 	maxTrialCalls = 256
@@ -55,11 +48,15 @@ const (
 // are charged the margin, so that a resume tries a repaired service again.
 type baseline struct{ callCount, unmeasuredCallCount, responseCount int64 }
 
-// SetModel replaces the budgets.
-func (ledger *Ledger) SetModel(model *pb.Model) {
+// SetModel replaces the budgets. runningCalls lists the calls whose report is outstanding.
+func (ledger *Ledger) SetModel(model *pb.Model, runningCalls ...RunningCall) {
+	ledger.entry.RecordMaxCosts()
 	ledger.entry.Spec.Model = model
 	ledger.names = slices.Sorted(maps.Keys(model.GetBudget()))
 	ledger.selectCostSamples(ledger.names)
+	if ledger.isStarted {
+		ledger.updateReportedCosts(runningCalls)
+	}
 }
 
 // SetReruns replaces the part of the budgets that verification has taken.
@@ -108,13 +105,13 @@ func (ledger *Ledger) findBlockingBudget(inFlightCount int) (pb.Spending, budget
 func (ledger *Ledger) getBudgetState(spending pb.Spending, inFlightCount int64) budgetState {
 	unreportedCount := float64(spending.Sample.GetUnreportedCount())
 	switch {
+	case spending.IsExhausted() && spending.MaxCost > 0 &&
+		!spending.IsExhaustedAt(spending.EstimateTotal()-spending.MaxCost*unreportedCount):
+		return budgetUnreported
 	case spending.IsExhausted():
 		return budgetExhausted
 	case spending.Limit <= 0 || spending.Name == pb.CallsUsage:
 		return budgetAvailable
-	case spending.MaxCost > 0 &&
-		spending.IsExhaustedAt(spending.EstimateTotal()+spending.MaxCost*unreportedCount):
-		return budgetUnreported
 	case !spending.IsReported:
 		return ledger.getTrialState(spending)
 	case spending.MaxCost > 0:
@@ -124,8 +121,8 @@ func (ledger *Ledger) getBudgetState(spending pb.Spending, inFlightCount int64) 
 	switch {
 	case spending.IsExhaustedAt(total):
 		return budgetUncertain
-	case unreportedCount >= minTrialCalls && // A few free steps may be slow by chance.
-		spending.IsExhaustedAt(total+spending.GetUnknownCost()*unreportedCount):
+	case unreportedCount+float64(inFlightCount) >= minTrialCalls && // A few free steps may be slow by chance.
+		spending.IsExhaustedAt(total+getUnreportedCost(spending)*unreportedCount):
 		return budgetUnreported
 	default:
 		return budgetAvailable
@@ -143,7 +140,7 @@ func (ledger *Ledger) computeMargin(spending pb.Spending, inFlightCount int64) f
 		exemptCount = max(exemptCount, ledger.consecutiveTimeoutCount)
 	}
 	if inFlightCount >= exemptCount {
-		inFlightCost = max(inFlightCost, ledger.getCostCeiling(spending, inFlightCost))
+		inFlightCost = ledger.entry.Spec.Model.ComputeCostCeiling(spending)
 	}
 	margin := (inFlightCost - meanCost) * float64(inFlightCount)
 	// Once there is a mean, it alone prices the failed calls, so that pb.Run.CheckBudgets agrees with a pause.
@@ -156,18 +153,10 @@ func (ledger *Ledger) computeMargin(spending pb.Spending, inFlightCount int64) f
 	return max(margin, trialCost*float64(inFlightCount)) + trialCost*float64(failedCount)
 }
 
-// getCostCeiling returns a cost that a call is assumed not to exceed unless highestCost, the highest so far, does.
-func (ledger *Ledger) getCostCeiling(spending pb.Spending, highestCost float64) float64 {
-	ceiling := max(maxAssumedCost, float64(ledger.entry.Spec.Model.GetOpenai().GetMaxTokens()))
-	if reported := spending.Sample.GetHighestCost(); reported != math.Trunc(reported) {
-		ceiling = min(maxAssumedCost, fractionalCostMargin*highestCost)
-	}
-	if spending.Total <= 0 {
-		return ceiling
-	}
-	// Free calls add nothing to steadyCallCount, and one expensive call cancels many cheap ones.
-	steadyCallCount := spending.Total / highestCost
-	return min(ceiling, highestCost*max(minCostIncrease, costIncreaseScale/steadyCallCount))
+// getUnreportedCost prices a response that may be paid but lacks the name of an estimated budget.
+func getUnreportedCost(spending pb.Spending) float64 {
+	// Reported zeros give no mean. Then minTrialCalls to maxTrialCalls such responses are allowed.
+	return cmp.Or(spending.GetUnknownCost(), max(getAssumedCost(spending), spending.Limit/maxTrialCalls))
 }
 
 // getAssumedCost prices a call before any cost is known. It is low enough for minTrialCalls to start.
@@ -231,19 +220,31 @@ func (ledger *Ledger) DecidePause(inFlightCount int, isSettled bool) *Pause {
 			"%d calls of unknown cost may have used up the budget for %s; resume to allow more",
 			spending.UnmeasuredCallCount, spending.Name)}
 	case budgetUnreported:
-		unreportedCount := spending.Sample.UnreportedCount
-		spending.Sample.UnreportedCount = 0 // so that a resume tries a repaired service again
+		unreportedCount, remedy := spending.Sample.GetUnreportedCount(), "or resume to allow more"
+		if spending.MaxCost > 0 {
+			remedy = "and raise the budget"
+		}
+		ledger.resetUnreportedCount(spending)
 		return &Pause{Cause: fmt.Sprintf(
 			"the budget for %s cannot be enforced: %d responses with content did not report %[1]q in their "+
-				"usage, and may have used it up; make the model report it, even when it is 0, or resume to allow more",
-			spending.Name, unreportedCount)}
+				"usage, and may have used it up; make the model report it, even when it is 0, %[3]s",
+			spending.Name, unreportedCount, remedy)}
 	case budgetUnenforceable:
+		ledger.resetUnreportedCount(spending)
 		names := slices.Sorted(maps.Keys(ledger.entry.ComputeUsage(ledger.progress)))
 		return &Pause{Cause: fmt.Sprintf(
 			"the budget for %s cannot be enforced: no response has reported %[1]q in its usage; "+
 				"make the model report it, even when it is 0, or limit one of %q", spending.Name, names)}
 	default:
 		return nil
+	}
+}
+
+// resetUnreportedCount lets a resume try a repaired service again, unless the budget is exact.
+func (ledger *Ledger) resetUnreportedCount(spending pb.Spending) {
+	if spending.MaxCost == 0 {
+		spending.Sample.UnreportedCount = 0
+		delete(ledger.earlyLatencies, spending.Name)
 	}
 }
 

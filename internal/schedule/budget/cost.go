@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"outstep/internal/pb"
@@ -46,72 +45,60 @@ func (ledger *Ledger) ObserveReport(
 	if !hasSucceeded {
 		ledger.addUnsavedUsage(usage)
 	}
-	if len(usage) > 0 || hasSucceeded && !isCompletion {
-		ledger.sampleCosts(report, latency, isCompletion)
+	for name, sample := range ledger.totals.CostSamples {
+		ledger.sampleCost(name, sample, report, cmp.Or(report.GetModelLatency(), latency))
 	}
 	return usage
 }
 
-// sampleCosts adds a response to the sample of each budget.
-func (ledger *Ledger) sampleCosts(report *pb.CallReport, latency time.Duration, isCompletion bool) {
-	for name, sample := range ledger.totals.CostSamples {
-		switch amount, isReported := report.GetUsage()[name]; {
-		case amount > 0:
-			if ledger.wereUnreportedResponsesFree(name, sample) {
-				sample.UnreportedCount = 0
-			}
-			sample.AddPaidResponse(amount, latency)
-		case isReported:
-		case isCompletion, sample.MayBePaid(report.GetHasContent(), latency):
-			sample.UnreportedCount++
-		}
-	}
-}
-
-// wereUnreportedResponsesFree decides about sample.UnreportedCount when a response reports a cost for name.
-func (ledger *Ledger) wereUnreportedResponsesFree(name string, sample *pb.CostSample) bool {
-	model := ledger.entry.Spec.Model
-	if model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
-		return strings.HasPrefix(name, "cache") // Some servers omit a count of cached tokens when it is 0.
-	}
-	// Before the first paid response, no latency identified the free steps. An exact budget cannot rest on a guess.
-	return sample.ResponseCount == 0 && model.GetMaxUsagePerCall()[name] == 0
-}
-
-// selectCostSamples leaves exactly one sample for each of names, except pb.CallsUsage.
-func (ledger *Ledger) selectCostSamples(names []string) {
-	selected := map[string]*pb.CostSample{}
-	for _, name := range names {
-		if name != pb.CallsUsage {
-			selected[name] = cmp.Or(ledger.totals.CostSamples[name], &pb.CostSample{})
-		}
-	}
-	ledger.totals.CostSamples = selected
+// Result describes the response to a call. It is zero until the call has been reported.
+type Result struct {
+	// Usage is the result of ObserveReport.
+	Usage map[string]float64
+	// Latency is the worker's measurement in microseconds, which is also in the record, and so identifies its call.
+	Latency time.Duration
 }
 
 // AddAbandonedUsage records the usage of a response for which the dispatcher no longer waits. If its worker
-// may still save it, the record would add the usage again. So the first such usage of each step is deferred until
-// ResolveAbandonedUsage.
-func (ledger *Ledger) AddAbandonedUsage(step world.AgentStep, usage map[string]float64, mayBeSaved bool) {
-	if mayBeSaved && usage != nil && ledger.pendingUsage[step] == nil {
-		ledger.pendingUsage[step] = usage
-	} else {
-		ledger.addUnsavedUsage(usage)
+// may still save it, the record would add the usage again, so it is deferred until the step is saved.
+func (ledger *Ledger) AddAbandonedUsage(step world.AgentStep, result Result, mayBeSaved bool) {
+	switch latency, isSaved := ledger.recordLatencies[step]; {
+	case isSaved && latency == result.Latency:
+		delete(ledger.recordLatencies, step)
+	case mayBeSaved:
+		ledger.pendingUsage[step] = append(ledger.pendingUsage[step], result)
+	default:
+		ledger.addUnsavedUsage(result.Usage)
 	}
 }
 
-// ResolveAbandonedUsage follows the save of a step. It reports whether an abandoned response is presumed to be
-// the record, which it is unless hasOtherResult says that another call of the step has reported a result.
-func (ledger *Ledger) ResolveAbandonedUsage(saved world.AgentStep, hasOtherResult bool) (isRecord bool) {
-	usage := ledger.pendingUsage[saved]
-	if usage == nil {
-		return false
+// HasAbandonedCall reports whether an abandoned call may become the record of step.
+func (ledger *Ledger) HasAbandonedCall(step world.AgentStep) bool {
+	return len(ledger.pendingUsage[step]) > 0
+}
+
+// IdentifyRecord follows the save of a step whose calls have all been abandoned. It counts their usage, except that of
+// the call with the record's latency.
+func (ledger *Ledger) IdentifyRecord(saved world.AgentStep, latency time.Duration) {
+	ledger.recordLatencies[saved] = latency
+	for _, result := range ledger.pendingUsage[saved] {
+		ledger.AddAbandonedUsage(saved, result, false)
 	}
 	delete(ledger.pendingUsage, saved)
-	if hasOtherResult {
-		ledger.addUnsavedUsage(usage)
+}
+
+// ResolveAbandonedUsage follows the save of a step. It reports whether an abandoned response is presumed to be
+// the record, which the first is unless hasOtherResult says that another call of the step has reported a result.
+func (ledger *Ledger) ResolveAbandonedUsage(saved world.AgentStep, hasOtherResult bool) (isRecord bool) {
+	for _, result := range ledger.pendingUsage[saved] {
+		if hasOtherResult || isRecord {
+			ledger.addUnsavedUsage(result.Usage)
+		} else {
+			isRecord = result.Usage != nil
+		}
 	}
-	return !hasOtherResult
+	delete(ledger.pendingUsage, saved)
+	return isRecord
 }
 
 // addUnsavedUsage records the cost of a call that produced no record, unless it is unknown.
@@ -123,11 +110,8 @@ func (ledger *Ledger) addUnsavedUsage(usage map[string]float64) {
 	ledger.hasChanges = true
 	totals := ledger.totals.UnsavedUsage
 	for _, name := range slices.Sorted(maps.Keys(usage)) {
-		if _, exists := totals[name]; exists || name != pb.CallsUsage && len(totals) < maxUnsavedUsageNames {
-			totals[name] += usage[name]
+		if name != pb.CallsUsage {
+			pb.AddUsage(totals, name, usage[name], pb.MaxUsageNames)
 		}
 	}
 }
-
-// maxUnsavedUsageNames bounds the size of a catalog entry.
-const maxUnsavedUsageNames = 256

@@ -50,8 +50,14 @@ type Ledger struct {
 	totals *pb.Ledger
 	// hasChanges is set by a change of totals that no prepared version covers.
 	hasChanges bool
-	// pendingUsage has, for unsaved steps, the usage of an abandoned result that may yet become their record.
-	pendingUsage map[world.AgentStep]map[string]float64
+	// pendingUsage has, for unsaved steps, the results of the abandoned calls that may yet become their record.
+	pendingUsage map[world.AgentStep][]Result
+	// recordLatencies has the saved steps whose record came from an abandoned call that has not been reported.
+	recordLatencies map[world.AgentStep]time.Duration
+	// surcharges has each running call's part of pb.ReportedCosts.Surcharge.
+	surcharges map[surchargeKey]float64
+	// earlyLatencies has, by name, the fast responses in UnreportedCount that preceded the first paid one.
+	earlyLatencies map[string][]time.Duration
 
 	// accounts is in order of creation, so that equal events give equal versions.
 	accounts         []*account
@@ -95,7 +101,8 @@ func NewLedger(entry *pb.Run) *Ledger {
 	stored := entry.GetLedger()
 	ledger := &Ledger{
 		totals: copyTotals(stored), accountsByWorker: map[uint64]*account{},
-		pendingUsage:   map[world.AgentStep]map[string]float64{},
+		pendingUsage: map[world.AgentStep][]Result{}, recordLatencies: map[world.AgentStep]time.Duration{},
+		surcharges: map[surchargeKey]float64{}, earlyLatencies: map[string][]time.Duration{},
 		inheritedCount: len(stored.GetWorkerIds()),
 		saved:          reservation{version: stored.GetVersion(), size: stored.GetReservedCalls()},
 	}
@@ -116,6 +123,7 @@ func (ledger *Ledger) Start() {
 	ledger.isStarted = true
 	// This adds the calls of records that are older than the ledger.
 	ledger.totals.Calls = ledger.CountCalls() - ledger.totals.ReservedCalls
+	ledger.updateReportedCosts(nil)
 	ledger.Resume()
 }
 
@@ -123,7 +131,7 @@ func copyTotals(source *pb.Ledger) *pb.Ledger {
 	totals := &pb.Ledger{UnsavedUsage: map[string]float64{}}
 	proto.Merge(totals, source)
 	totals.WorkerIds, totals.WorkerSessionNumbers, totals.WorkerCalls = nil, nil, nil
-	totals.EndpointLimits = nil
+	totals.EndpointLimits, totals.KeyVariants = nil, nil
 	return totals
 }
 

@@ -28,6 +28,8 @@ type usagePacer struct {
 	rate          float64
 	nextStartTime time.Duration
 	expectedCost  numeric.RunningMean
+	// paidResponses identifies the free steps among the responses that lack name.
+	paidResponses pb.CostSample
 	// chargedTotal is the sum of the charges of chargedCount calls in flight.
 	chargedTotal, chargedCount float64
 	responseCount              int
@@ -69,13 +71,14 @@ func (pacer *usagePacer) chargeCall(now time.Duration, runningCount int) {
 }
 
 // settleCall replaces a charge with the call's cost, unless that is unknown.
-func (pacer *usagePacer) settleCall(report *pb.CallReport) {
+func (pacer *usagePacer) settleCall(report *pb.CallReport, isCompletion bool) {
 	charge := 0.0
 	if pacer.chargedCount > 0 {
 		charge = pacer.chargedTotal / pacer.chargedCount
 		pacer.chargedTotal, pacer.chargedCount = pacer.chargedTotal-charge, pacer.chargedCount-1
 	}
-	cost := max(0, report.GetUsage()[pacer.name])
+	cost, isReported := report.GetUsage()[pacer.name]
+	cost = max(0, cost)
 	switch {
 	case !report.MayBeBilled():
 		cost = 0
@@ -83,8 +86,13 @@ func (pacer *usagePacer) settleCall(report *pb.CallReport) {
 		return
 	case cost > 0:
 		pacer.expectedCost.AddSample(cost, usageCostWindow)
+		pacer.paidResponses.AddPaidResponse(cost, report.GetModelLatency())
 	default:
 		pacer.responseCount++
+		hasContent := report.GetHasContent() || len(report.GetUsage()) > 0
+		if !isReported && (isCompletion || pacer.paidResponses.MayBePaid(hasContent, report.GetModelLatency())) {
+			return
+		}
 	}
 	correction := numeric.ConvertSeconds(max((cost-charge)/pacer.rate, -1e9))
 	pacer.nextStartTime = min(pacer.nextStartTime+correction, 1<<61)
@@ -93,7 +101,7 @@ func (pacer *usagePacer) settleCall(report *pb.CallReport) {
 // ObserveReport returns true when the report makes a limit unusable; see DescribeUnusableLimit.
 func (limiter *RateLimiter) ObserveReport(report *pb.CallReport) (becameUnusable bool) {
 	for _, pacer := range limiter.usagePacers {
-		pacer.settleCall(report)
+		pacer.settleCall(report, limiter.model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI)
 		if pacer.expectedCost.SampleCount == 0 && pacer.responseCount == maxTrialCalls {
 			becameUnusable = true
 		}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/dispatch"
 	"outstep/internal/world"
 )
 
@@ -19,6 +21,8 @@ type SavedStep struct {
 	Attributes      world.Attributes
 	Send            world.SentMessages
 	InboxBacklog    world.MessageKey
+	// Latency is 0 if unknown.
+	Latency time.Duration
 }
 
 func (saved *SavedStep) getLastStep() world.Step { return saved.Step + max(saved.IdleStepCount-1, 0) }
@@ -37,7 +41,7 @@ func AppendSteps(steps []SavedStep, batch []byte) (_ []SavedStep, err error) {
 		record.Idle.Path = bytes.Clone(record.Idle.Path)
 		steps = append(steps, SavedStep{
 			record.AgentStep, record.Position, public, private, record.IdleStepCount, record.Idle,
-			record.Attributes, record.Send, record.InboxBacklog,
+			record.Attributes, record.Send, record.InboxBacklog, record.Latency,
 		})
 	}
 	return steps, nil
@@ -46,9 +50,10 @@ func AppendSteps(steps []SavedStep, batch []byte) (_ []SavedStep, err error) {
 // boardUpdate is what a scoreboard needs of a saved record. AgentStep is its last step.
 type boardUpdate struct {
 	world.AgentStep
-	state  world.State
-	isSpan bool
-	idle   *world.IdlePeriod
+	state   world.State
+	latency time.Duration
+	isSpan  bool
+	idle    *world.IdlePeriod
 	// attributes is nil unless the room or follows change.
 	attributes *world.Attributes
 }
@@ -79,7 +84,11 @@ func (update *boardUpdate) applyTo(target board) (mismatch string) {
 	switch {
 	case update.isSpan && target.AdvanceIdle(update.AgentStep):
 	case !update.isSpan && target.GetClock(update.Agent) < update.Step:
-		target.Advance(update.Agent, update.state)
+		if run, isRun := target.(*dispatch.Run); isRun {
+			run.AdvanceWithLatency(update.Agent, update.state, update.latency)
+		} else {
+			target.Advance(update.Agent, update.state)
+		}
 		update.completeState(target)
 	default:
 		return fmt.Sprintf("disagrees on whether step %d of agent %d is idle", update.Step, update.Agent)
@@ -209,7 +218,9 @@ func (view *shardView) acceptSteps(
 			return fmt.Sprintf("skipped from step %d to step %d of agent %d", clock, saved.Step, saved.Agent)
 		}
 		view.savedStepCount += int64(last.Step - clock)
-		update := boardUpdate{AgentStep: last, state: values.addStep(saved), isSpan: saved.IdleStepCount > 0}
+		update := boardUpdate{
+			AgentStep: last, state: values.addStep(saved), latency: saved.Latency, isSpan: saved.IdleStepCount > 0,
+		}
 		if values.remote.agents != nil || saved.Attributes != nil {
 			update.attributes = values.addRemoteEffects(saved)
 		}

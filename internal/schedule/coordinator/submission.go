@@ -78,6 +78,7 @@ func (event UpdateRequested) applyTo(core *Core) {
 func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, sendReply func(Reply)) {
 	entry, err := proto.CloneOf(core.catalog.Get(event.Run)), catalog.ErrNotFound
 	if entry.IsVisible() {
+		entry.RecordMaxCosts()
 		err = event.Edit(entry)
 	}
 	previous, run := core.catalog.Get(event.Run), core.runs[event.Run]

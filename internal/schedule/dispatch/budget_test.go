@@ -199,7 +199,7 @@ func TestFreeStepsPauseNoRun(t *testing.T) {
 	for name, saveFreeSteps := range map[string]func(*fixture){
 		"slow without content": func(fixture *fixture) { fixture.saveSteps(fixture.takeStarts(time.Second)...) },
 		"fast with content": func(fixture *fixture) {
-			fixture.saveStepsWithContent(fixture.takeStarts(100 * time.Millisecond)...)
+			fixture.saveStepsWithContent(fixture.takeStarts(40 * time.Millisecond)...)
 		},
 		"slow with content, between paid steps": func(fixture *fixture) {
 			starts := fixture.takeStarts(time.Second)

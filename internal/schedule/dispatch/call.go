@@ -5,6 +5,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
+	"outstep/internal/schedule/budget"
 	"outstep/internal/schedule/order"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
@@ -85,8 +86,8 @@ type call struct {
 	nextInBucket  *call
 	// prediction is set while kind is kindPrediction.
 	prediction *prediction
-	// usage is nil while the call's cost is unknown.
-	usage       map[string]float64
+	// result.Usage is nil while the call's cost is unknown.
+	result      budget.Result
 	measurement order.Measurement
 	// next links the attached calls of one agent.
 	next *call
@@ -125,6 +126,7 @@ func (run *Run) startCall(
 	if retry := run.agents[step.Agent].retry; retry != nil {
 		start.KeyVariant, start.PreviousError = retry.keyVariant, retry.previousError
 	}
+	start.KeyVariant += run.inheritedVariants[step]
 	dispatcher.pending.Starts = append(dispatcher.pending.Starts, start)
 	return started, &dispatcher.pending.Starts[len(dispatcher.pending.Starts)-1]
 }
@@ -273,19 +275,34 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	dispatcher.closeAccountsIfDrained(call.worker)
 }
 
-// settleCalls ends the agent's calls up to its clock. A record does not name its
-// call, so one with a reported result, or else one that is no longer running, is presumed to have produced it.
+// identifyRecord ends the calls of a saved step that has had several, and counts the usage of all but the record's.
+func (run *Run) identifyRecord(saved world.AgentStep, latency time.Duration) {
+	newest := run.agents[saved.Agent].calls
+	if (newest == nil || newest.next == nil) && !run.ledger.HasAbandonedCall(saved) {
+		return
+	}
+	for call := range run.listCalls(saved.Agent) {
+		if call.AgentStep == saved {
+			run.ledger.AddAbandonedUsage(saved, call.result, true)
+			run.dispatcher.abortCall(call, callCanceled)
+		}
+	}
+	run.ledger.IdentifyRecord(saved, latency)
+}
+
+// settleCalls ends the agent's calls up to its clock. Without identifyRecord,
+// a call with a reported result, or else one that is no longer running, is presumed to have produced it.
 func (run *Run) settleCalls(agent world.AgentIndex) {
 	var winner *call
 	clock := run.board.GetClock(agent)
 	for call := range run.listCalls(agent) {
-		isLikelier := winner == nil || call.state != callRunning && winner.usage == nil
+		isLikelier := winner == nil || call.state != callRunning && winner.result.Usage == nil
 		if call.Step == clock && call.kind != kindPrediction && isLikelier {
 			winner = call
 		}
 	}
 	saved := world.AgentStep{Agent: agent, Step: clock}
-	isAbandonedRecord := run.ledger.ResolveAbandonedUsage(saved, winner != nil && winner.usage != nil)
+	isAbandonedRecord := run.ledger.ResolveAbandonedUsage(saved, winner != nil && winner.result.Usage != nil)
 	if isAbandonedRecord {
 		winner = nil
 	}

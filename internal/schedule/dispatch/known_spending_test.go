@@ -29,7 +29,7 @@ func TestExactBudgetCountsFasterCallsThatReportNoUsage(t *testing.T) {
 			run.SetProgress(addRecord(run.ledger.GetProgress(), usage))
 		}
 	}
-	require.LessOrEqual(knownbug.ExpectFailure(t), callCount, affordableCount, "paid calls")
+	require.LessOrEqual(t, callCount, affordableCount, "paid calls")
 }
 
 func TestCheapCallsAdmitNoWindowOfExpensiveOnes(t *testing.T) {
@@ -44,24 +44,36 @@ func TestCheapCallsAdmitNoWindowOfExpensiveOnes(t *testing.T) {
 		spent += cost
 		fixture.saveStepsWithUsage(usageMap{"tokens": cost}, start)
 	})
-	require.LessOrEqual(knownbug.ExpectFailure(t), spent, budget+minTrialCalls*highCost, "spent tokens")
+	require.LessOrEqual(t, spent, budget+minTrialCalls*highCost, "spent tokens")
 }
 
 func TestTheUsageOfAHedgeThatIsNotSavedIsCounted(t *testing.T) {
-	var totals []float64
-	for _, savedTokens := range []float64{10, 1000} {
-		fixture := newFixture(t, 5, 5)
-		run, original := fixture.addStraggler(oneHedge)
-		hedge := fixture.takeOneStart(time.Minute)
-		previousTotal := run.ledger.GetProgress().GetUsage()["tokens"]
-		fixture.sendReport(original, &pb.CallReport{Usage: usageMap{"tokens": 10}})
-		fixture.sendReport(hedge, &pb.CallReport{Usage: usageMap{"tokens": 1000}})
-		run.Advance(hedge.Agent, run.GetState(hedge.Agent))
-		run.SetProgress(addRecord(run.ledger.GetProgress(), usageMap{"tokens": savedTokens}))
-		usage := (&pb.Run{Ledger: run.PrepareLedger()}).ComputeUsage(run.ledger.GetProgress())
-		totals = append(totals, usage["tokens"]-previousTotal)
+	costs := []float64{10, 1000}
+	for savedIndex := range costs {
+		for _, isReportLate := range []bool{false, true} {
+			fixture := newFixture(t, 5, 5)
+			run, original := fixture.addStraggler(oneHedge)
+			starts := []Start{original, fixture.takeOneStart(time.Minute)}
+			previousTotal := run.ledger.GetProgress().GetUsage()["tokens"]
+			reportCall := func(index int) {
+				fixture.sendReport(starts[index],
+					&pb.CallReport{Usage: usageMap{"tokens": costs[index]}, LatencyMicroseconds: int64(index + 1)})
+			}
+			reportCall(1)
+			if !isReportLate {
+				reportCall(0)
+			}
+			latency := time.Duration(savedIndex+1) * time.Microsecond
+			run.AdvanceWithLatency(original.Agent, run.GetState(original.Agent), latency)
+			run.SetProgress(addRecord(run.ledger.GetProgress(), usageMap{"tokens": costs[savedIndex]}))
+			if isReportLate {
+				reportCall(0)
+			}
+			usage := (&pb.Run{Ledger: run.PrepareLedger()}).ComputeUsage(run.ledger.GetProgress())
+			require.EqualValues(t, 1010, usage["tokens"]-previousTotal,
+				"savedIndex=%d, isReportLate=%t", savedIndex, isReportLate)
+		}
 	}
-	require.Equal(knownbug.ExpectFailure(t), []float64{1010, 1010}, totals, "tokens, whichever call is saved")
 }
 
 func TestLoweringTheHedgeBudgetTakesEffectAtOnce(t *testing.T) {
@@ -168,7 +180,7 @@ func TestCompletionsWithoutUsageCountTowardMaxUsagePerSecond(t *testing.T) {
 		return 100 * time.Millisecond, report
 	}
 	service.serveCalls(10 * time.Second)
-	require.Less(knownbug.ExpectFailure(t), service.serveCalls(100*time.Second), 600, "calls of 1,000 tokens in 100 s")
+	require.Less(t, service.serveCalls(100*time.Second), 600, "calls of 1,000 tokens in 100 s")
 }
 
 func TestARetryKeepsItsKeyAcrossAFailover(t *testing.T) {
@@ -184,7 +196,20 @@ func TestARetryKeepsItsKeyAcrossAFailover(t *testing.T) {
 		fixture.reportOutcome(next, pb.Outcome_OUTCOME_INVALID)
 		next = fixture.takeOneStart(time.Minute)
 	}
-	require.Equal(knownbug.ExpectFailure(t), retry.KeyVariant, next.KeyVariant)
+	require.Equal(t, retry.KeyVariant, next.KeyVariant)
+}
+
+func TestARestartAfterAPauseRepeatsNoKeyOfARefusedReply(t *testing.T) {
+	fixture := newFixture(t, 1)
+	run := fixture.addIsolatedAgents(1, nil)
+	for expectedVariant := range uint64(3) {
+		refused := fixture.takeOneStart(time.Minute)
+		require.Equal(t, expectedVariant, refused.KeyVariant)
+		fixture.reportOutcome(refused, pb.Outcome_OUTCOME_FATAL)
+		fixture.saveLedger(run)
+		run = fixture.failOver()
+		fixture.addWorker(1, 1)
+	}
 }
 
 func TestTheRetryOfARefusedReplyHasANewKey(t *testing.T) {
@@ -195,7 +220,7 @@ func TestTheRetryOfARefusedReplyHasANewKey(t *testing.T) {
 	require.Empty(t, fixture.takeStarts(time.Minute))
 	run.Resume()
 	retry := fixture.takeOneStart(time.Minute)
-	require.NotEqual(knownbug.ExpectFailure(t), refused.KeyVariant, retry.KeyVariant)
+	require.NotEqual(t, refused.KeyVariant, retry.KeyVariant)
 }
 
 func TestNoCallReachesAnEndpointDuringItsRetryAfter(t *testing.T) {

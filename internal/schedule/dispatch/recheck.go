@@ -35,7 +35,7 @@ func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, annou
 	}
 	for previous := range run.listCalls(adopted.Agent) {
 		if previous.id == adopted.id {
-			adopted.startTime, adopted.usage = previous.startTime, previous.usage
+			adopted.startTime, adopted.result = previous.startTime, previous.result
 			dispatcher.setCallState(previous, callEnded)
 		}
 	}

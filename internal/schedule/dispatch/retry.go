@@ -23,6 +23,7 @@ const (
 
 // retryState holds the failures of one agent step.
 type retryState struct {
+	step           world.AgentStep
 	failureCount   int
 	firstStartTime time.Duration
 	// retryTime is the end of the latest backoff, including any Retry-After.
@@ -38,7 +39,7 @@ type retryState struct {
 	billed, refused, rejected failureSeries
 	// refusals has the path of each failure in refused.
 	refusals []pathKey
-	// keyVariant and previousError change only after an invalid response.
+	// keyVariant counts the refused responses. previousError changes only after an invalid one.
 	keyVariant    uint64
 	previousError string
 }
@@ -103,7 +104,7 @@ func (table *retryTable) resetFailures() {
 	for retry := range table.states {
 		*retry = retryState{
 			firstStartTime: retry.firstStartTime, keyVariant: retry.keyVariant, previousError: retry.previousError,
-			delayNumber: retry.delayNumber,
+			delayNumber: retry.delayNumber, step: retry.step,
 		}
 	}
 	table.fireTimers(math.MaxInt64)
@@ -149,7 +150,7 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	run.callCounters.retryCount++
 	state := &run.agents[failed.Agent]
 	if state.retry == nil {
-		state.retry = &retryState{firstStartTime: failed.startTime}
+		state.retry = &retryState{step: failed.AgentStep, firstStartTime: failed.startTime}
 		run.retries.states[state.retry] = struct{}{}
 	}
 	retry := state.retry
@@ -213,11 +214,14 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 			pauseRun(retry.rejected.formatSummary(now, "were rejected") + " although the service answered other steps")
 		}
 	case pb.Outcome_OUTCOME_INVALID:
-		retry.keyVariant, retry.previousError = uint64(failed.id), report.GetError()
+		retry.keyVariant, retry.previousError = retry.keyVariant+1, report.GetError()
 		if run.isRefusedEverywhere(now, retry, maxInvalidCount) {
 			pauseRun(fmt.Sprintf("%d invalid responses", retry.refused.count))
 		}
 	case pb.Outcome_OUTCOME_FATAL:
+		if report.MayBeBilled() {
+			retry.keyVariant++
+		}
 		if !isRefusal(report) || run.isRefusedEverywhere(now, retry, 1) {
 			run.requestPause(pause)
 		}

@@ -50,9 +50,11 @@ type Run struct {
 	routes *routing.Table
 	// inheritedLimits is from the ledger of an earlier dispatcher.
 	inheritedLimits map[uint64]*pb.EndpointLimits
-	ledger          *budget.Ledger
-	ledgerWaiters   []ledgerWaiter
-	limiter         budget.RateLimiter
+	// inheritedVariants has the first key variant of each step in Ledger.KeyVariants of an earlier dispatcher.
+	inheritedVariants map[world.AgentStep]uint64
+	ledger            *budget.Ledger
+	ledgerWaiters     []ledgerWaiter
+	limiter           budget.RateLimiter
 
 	bypass      windowBypass
 	retries     retryTable
@@ -87,10 +89,11 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
 		finalStep: world.Step(spec.GetSteps()),
 		retries:   newRetryTable(), disconnectedCalls: map[*call]struct{}{},
-		maxSlotCount:    math.MaxInt,
-		routes:          dispatcher.cluster.AddTable(),
-		ledger:          budget.NewLedger(entry),
-		inheritedLimits: entry.GetLedger().GetEndpointLimits(),
+		maxSlotCount:      math.MaxInt,
+		routes:            dispatcher.cluster.AddTable(),
+		ledger:            budget.NewLedger(entry),
+		inheritedVariants: importKeyVariants(entry.GetLedger()),
+		inheritedLimits:   entry.GetLedger().GetEndpointLimits(),
 	}
 	run.ready = order.NewQueue(order.Config{
 		AgentCount: int(run.agentCount), Routes: run.routes, EstimateLastStep: run.estimateLastAffordableStep,
@@ -167,7 +170,7 @@ func (run *Run) SetModel(model *pb.Model) {
 	}
 	run.ready.SetDispatchOrder(model.GetDispatchOrder())
 	run.limiter.SetModel(model)
-	run.ledger.SetModel(model)
+	run.ledger.SetModel(model, run.listRunningCalls()...)
 }
 
 // Pause stops new calls. Ordinary calls in flight continue.
@@ -200,6 +203,11 @@ func (run *Run) requestPause(pause Pause) {
 
 // Advance reports that the agent's next step was saved with the given state.
 func (run *Run) Advance(agent world.AgentIndex, state world.State) {
+	run.AdvanceWithLatency(agent, state, 0)
+}
+
+// AdvanceWithLatency is Advance for a record with that world.Record.Latency, which is 0 if unknown.
+func (run *Run) AdvanceWithLatency(agent world.AgentIndex, state world.State, latency time.Duration) {
 	run.activate()
 	if !run.isWithheld(agent) { // Only a call earns credit for extra calls.
 		run.speculation.observeStep(agent, state)
@@ -212,5 +220,8 @@ func (run *Run) Advance(agent world.AgentIndex, state world.State) {
 		previous.retry = nil
 	}
 	run.ready.ObserveSave(&previous.Agent, previous.calls != nil)
+	if latency > 0 {
+		run.identifyRecord(world.AgentStep{Agent: agent, Step: run.board.GetClock(agent)}, latency)
+	}
 	run.settleCalls(agent)
 }

@@ -32,6 +32,20 @@ func (run *Run) SetProgress(progress *pb.Progress) { run.ledger.SetProgress(prog
 // SetReruns replaces the part of the budgets that verification has taken.
 func (run *Run) SetReruns(reruns *pb.Reruns) { run.ledger.SetReruns(reruns) }
 
+func (run *Run) listRunningCalls() (calls []budget.RunningCall) {
+	if run.callCounts.running == 0 {
+		return nil
+	}
+	for _, worker := range run.dispatcher.workers {
+		for _, call := range worker.calls {
+			if call.run == run && call.state.occupiesSlot() {
+				calls = append(calls, budget.RunningCall{ID: uint64(call.id), MayBeSaved: call.state == callSaved})
+			}
+		}
+	}
+	return calls
+}
+
 func (run *Run) recordStart(now time.Duration, started *call) {
 	run.lastCallID = started.id
 	run.statistics.StartedCallCount++
@@ -45,7 +59,8 @@ func (run *Run) recordCost(now time.Duration, call *call, report *pb.CallReport)
 	if call.isAdopted && report.MayBeBilled() {
 		run.ledger.DeductBilledCall(call.worker.ID)
 	}
-	call.usage = run.ledger.ObserveReport(call.worker.ID, report, now-call.startTime, call.usage)
+	usage := run.ledger.ObserveReport(call.worker.ID, report, now-call.startTime, call.result.Usage)
+	call.result = budget.Result{Usage: usage, Latency: report.GetModelLatency()}
 	if report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED && call.state == callCanceled {
 		run.recordAbandonedResult(call)
 	}
@@ -61,7 +76,7 @@ func (run *Run) DescribeUnusableLimit() string { return run.limiter.DescribeUnus
 // recordAbandonedResult records the cost of a response for which the dispatcher no longer waits.
 func (run *Run) recordAbandonedResult(call *call) {
 	mayBeSaved := !call.kind.isSpeculative() && (run.board == nil || call.Step > run.board.GetClock(call.Agent))
-	run.ledger.AddAbandonedUsage(call.AgentStep, call.usage, mayBeSaved)
+	run.ledger.AddAbandonedUsage(call.AgentStep, call.result, mayBeSaved)
 }
 
 // IsBudgetPauseDue reports whether a budget will pause the run once its scoreboard is settled.
@@ -122,7 +137,7 @@ func (run *Run) renewReservation(now time.Duration) {
 func (run *Run) PrepareLedger() *pb.Ledger {
 	run.activate()
 	next := run.ledger.PrepareVersion(run.getDemand())
-	next.EndpointLimits = run.inheritedLimits
+	next.EndpointLimits, next.KeyVariants = run.inheritedLimits, run.exportKeyVariants()
 	if run.started {
 		next.EndpointLimits = run.exportLimits()
 	}

@@ -50,14 +50,21 @@ func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRer
 	case len(reservations) >= maxRerunReservations:
 		return status.Errorf(codes.FailedPrecondition, "the run has %d unfinished reruns", len(reservations))
 	}
-	reservation := &pb.Reservation{Allowances: map[string]float64{}, MeanCosts: map[string]float64{}}
+	reservation := &pb.Reservation{
+		Allowances: map[string]float64{}, MeanCosts: map[string]float64{}, MaxCosts: map[string]float64{},
+		CostCeilings: map[string]float64{}, UnreservedAmounts: map[string]float64{},
+	}
 	for _, name := range slices.Sorted(maps.Keys(model.GetBudget())) {
 		spending := entry.ComputeSpending(name, progress)
 		if !spending.IsReported {
 			return status.Errorf(codes.FailedPrecondition,
 				"no response has reported %q, so its budget cannot limit the rerun; correct or remove it", name)
 		}
-		remaining, meanCost := max(0, spending.Limit-spending.EstimateTotal()), spending.GetMeanCost()
+		remaining := max(0, spending.Limit-spending.EstimateTotal())
+		meanCost := max(spending.GetMeanCost(), request.GetExpectedUsage()[name]/float64(request.GetCallCount()))
+		if math.IsNaN(meanCost) {
+			return status.Errorf(codes.InvalidArgument, "the expected_usage of %q is not a number", name)
+		}
 		if remaining == 0 || remaining < meanCost*float64(request.GetCallCount()) {
 			return status.Errorf(codes.FailedPrecondition,
 				"the rerun needs %d calls, but what is left of the budget for %s covers %.0f; "+
@@ -65,11 +72,15 @@ func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRer
 				request.GetCallCount(), name, math.Floor(remaining/max(meanCost, math.SmallestNonzeroFloat64)))
 		}
 		// The mean of all steps would be too low if most are free, because the selected steps may all be paid.
-		paidCost := spending.GetUnknownCost()
+		paidCost, allowance := max(meanCost, spending.GetUnknownCost()), remaining
 		if paidCost > 0 {
-			remaining = min(remaining, paidCost*float64(request.GetMaxCallCount()))
+			allowance = min(remaining, paidCost*float64(request.GetMaxCallCount()))
 		}
-		reservation.Allowances[name], reservation.MeanCosts[name] = remaining, paidCost
+		reservation.Allowances[name], reservation.MeanCosts[name] = allowance, paidCost
+		reservation.MaxCosts[name], reservation.UnreservedAmounts[name] = spending.MaxCost, remaining-allowance
+		if name != pb.CallsUsage && spending.MaxCost == 0 {
+			reservation.CostCeilings[name] = model.ComputeCostCeiling(spending)
+		}
 	}
 	prepareReruns(entry).Reservations[request.GetRerunId()] = reservation
 	return nil

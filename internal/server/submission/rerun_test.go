@@ -67,3 +67,11 @@ func TestARerunOfMostlyFreeStepsReservesForPaidOnes(t *testing.T) {
 	require.Equal(t, map[string]float64{"tokens": 100}, reservation.GetMeanCosts())
 	require.Equal(t, map[string]float64{"tokens": 3000}, reservation.GetAllowances())
 }
+
+func TestARerunIsPricedAtTheUsageOfItsSteps(t *testing.T) {
+	entry := newOriginalRun(completed, 1)
+	entry.Spec.Model.Budget = map[string]float64{"tokens": 1500}
+	progress := &pb.Progress{SavedSteps: 1000, Usage: map[string]float64{"tokens": 1000}}
+	request := &pb.ReserveRerunRequest{CallCount: 9, MaxCallCount: 9, ExpectedUsage: map[string]float64{"tokens": 900}}
+	require.ErrorContains(t, addReservation(entry, progress, request), "covers 5")
+}

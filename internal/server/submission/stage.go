@@ -27,7 +27,7 @@ func createOnShards(ctx context.Context, catalog Catalog, entry *pb.Run) error {
 	spec := entry.GetSpec()
 	create := &pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{
 		RunUid: entry.GetUid(), AgentCount: spec.GetAgentCount(),
-		FirstStep: spec.GetFirstStep(), LastStep: spec.GetSteps(),
+		FirstStep: spec.GetFirstStep(), LastStep: spec.GetSteps(), MaxUsageNames: pb.MaxUsageNames,
 	}}}
 	for shard := range catalog.GetShardCount() {
 		if err := catalog.Propose(ctx, shard, create); err != nil {

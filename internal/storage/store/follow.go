@@ -50,6 +50,9 @@ func appendSummary(buffer []byte, record *world.Record, firstStep world.Step) []
 		IdleStepCount: record.IdleStepCount, Idle: record.Idle,
 		Attributes: record.Attributes, Send: record.Send, InboxBacklog: record.InboxBacklog,
 	}
+	if record.Step != firstStep { // A stored summary is that of a first step, and its format has no latency.
+		summary.Latency = record.Latency
+	}
 	if len(record.Send) > world.MaxInlineBytes {
 		summary.Send = nil
 		for recipient := range record.Send.All() {

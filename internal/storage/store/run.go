@@ -10,8 +10,8 @@ import (
 	"outstep/internal/world"
 )
 
-// MaxUsageNames is the number of distinct usage names that a shard totals for one
-// run. Later names remain in their records, but get no total.
+// MaxUsageNames is the number of distinct usage names that a shard totals for a run without
+// CreateRun.MaxUsageNames. Later names remain in their records, but get no total.
 const MaxUsageNames = 256
 
 // AllAgents stands for every agent of the shard in WaitForStep.
@@ -96,11 +96,13 @@ func (run *run) acceptRecord(record *world.Record) bool {
 	if record.ReusedFrom != nil {
 		pending.reusedSteps++
 	}
+	maxNameCount := int(run.definition.GetMaxUsageNames())
 	for _, usage := range record.Usage {
 		// Totals must remain encodable as protobuf and as JSON.
-		total, exists := pending.usage[usage.Name]
-		if !math.IsNaN(usage.Amount) && (exists || len(pending.usage) < MaxUsageNames && utf8.ValidString(usage.Name)) {
-			pending.usage[usage.Name] = max(-math.MaxFloat64, min(total+usage.Amount, math.MaxFloat64))
+		_, exists := pending.usage[usage.Name]
+		hasTotal := exists || (maxNameCount > 0 || len(pending.usage) < MaxUsageNames) && utf8.ValidString(usage.Name)
+		if hasTotal && !math.IsNaN(usage.Amount) {
+			pb.AddUsage(pending.usage, usage.Name, usage.Amount, max(maxNameCount, MaxUsageNames))
 		}
 	}
 	pending.steps = append(pending.steps, world.AgentStep{Agent: record.Agent, Step: last})

@@ -1,0 +1,85 @@
+package budget
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+func buildExactModel(limit, maxCost float64) *pb.Model {
+	return &pb.Model{Budget: usageMap{"tokens": limit}, MaxUsagePerCall: usageMap{"tokens": maxCost}}
+}
+
+func (spender *spender) estimateTokens() float64 {
+	return spender.entry.ComputeSpending("tokens", spender.progress).EstimateTotal()
+}
+
+func TestAReportedZeroDoesNotMakeUnreportedResponsesFree(t *testing.T) {
+	for limit, expectedCount := range map[float64]int{20_000: 8, 1e6: 100, 1e9: maxTrialCalls} {
+		spender := newSpender(1, &pb.Model{Budget: usageMap{"tokens": limit}})
+		spender.saveSteps(20, usageMap{"tokens": 0})
+		callCount, cause := spender.saveUntilPaused(t, usageMap{"total_tokens": 1000})
+		require.Equal(t, expectedCount, callCount)
+		require.Contains(t, cause, "responses with content did not report")
+	}
+}
+
+func TestAnEstimatedBudgetChargesAFasterModelThatReportsNoUsage(t *testing.T) {
+	spender := newSpender(1, &pb.Model{Budget: usageMap{"tokens": 10_000}})
+	spender.saveSteps(10, usageMap{"tokens": 100})
+	for range 90 {
+		require.Equal(t, 1, spender.startCalls())
+		spender.endCall(&pb.CallReport{HasContent: true, LatencyMicroseconds: 100_000})
+	}
+	require.Zero(t, spender.startCalls())
+}
+
+func TestTheFirstPaidResponseShowsOnlyImmediateOnesToBeFree(t *testing.T) {
+	spender := newSpender(1, &pb.Model{Budget: usageMap{"tokens": 10_000}})
+	for _, latency := range []time.Duration{time.Millisecond, time.Millisecond, time.Second} {
+		spender.startCalls()
+		spender.endCall(&pb.CallReport{HasContent: true, LatencyMicroseconds: latency.Microseconds()})
+	}
+	spender.saveSteps(1, usageMap{"tokens": 100})
+	require.EqualValues(t, 1, spender.totals.CostSamples["tokens"].UnreportedCount)
+}
+
+func TestAnExactBudgetStaysSpentByUnreportedResponses(t *testing.T) {
+	model := buildExactModel(1000, 100)
+	spender := newSpender(4, model)
+	spender.saveUntilPaused(t, usageMap{"tokens": 100}, nil)
+	require.Error(t, spender.entry.CheckBudgets(spender.progress))
+	spender.SetModel(&pb.Model{})
+	spender.SetModel(model)
+	spender.Resume()
+	require.Zero(t, spender.startCalls())
+}
+
+func TestACallIsChargedTheMaximumUnderWhichItStartedUntilItReportsItsCost(t *testing.T) {
+	spender := newSpender(3, buildExactModel(1e6, 4000))
+	spender.startCalls()
+	for _, maxCost := range []float64{1000, 200} {
+		spender.SetModel(buildExactModel(1e6, maxCost), RunningCall{ID: 1}, RunningCall{ID: 2}, RunningCall{ID: 3})
+		require.EqualValues(t, 12_000, spender.estimateTokens())
+	}
+	spender.endCall(&pb.CallReport{CallId: 1, Usage: usageMap{"tokens": 50}})
+	spender.endCall(&pb.CallReport{CallId: 2, Outcome: pb.Outcome_OUTCOME_REJECTED})
+	spender.endCall(&pb.CallReport{CallId: 3, Outcome: pb.Outcome_OUTCOME_FAILED})
+	spender.failOver()
+	require.EqualValues(t, 4050, spender.estimateTokens())
+}
+
+func TestALedgerWithoutReportedCostsKeepsItsSpending(t *testing.T) {
+	entry := &pb.Run{Spec: &pb.RunSpec{Model: buildExactModel(1e6, 1000)}, Ledger: &pb.Ledger{
+		Calls: 14, UnsavedUsage: usageMap{"tokens": 30}, MeasuredUnsavedCalls: 1,
+		CostSamples: map[string]*pb.CostSample{"tokens": {Total: 830, ResponseCount: 9, UnreportedCount: 2}},
+	}}
+	entry.RecordMaxCosts()
+	entry.Spec.Model = buildExactModel(1e6, 200)
+	spender := new(spender)
+	spender.start(entry, &pb.Progress{SavedSteps: 10, Usage: usageMap{"tokens": 800}})
+	require.EqualValues(t, 830+(3+2)*1000, spender.estimateTokens())
+}
