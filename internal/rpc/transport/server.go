@@ -131,17 +131,13 @@ func (checker *requestChecker) checkRequest(ctx context.Context, method string) 
 // IsSocketOpen reports whether the TCP connection of the incoming call of ctx is open. gRPC closes a failed connection
 // before it cancels the calls, so a canceled call on an open one was ended by a client that still ran.
 func IsSocketOpen(ctx context.Context) bool {
-	client, ok := peer.FromContext(ctx)
-	if !ok {
+	socket := findSocket(ctx)
+	if socket == nil {
 		return false
 	}
-	address, ok := client.Addr.(socketAddress)
-	if !ok {
-		return false
-	}
-	address.socket.table.mutex.Lock()
-	defer address.socket.table.mutex.Unlock()
-	return address.socket.state != closed
+	socket.table.mutex.Lock()
+	defer socket.table.mutex.Unlock()
+	return socket.state != closed
 }
 
 func getHeader(ctx context.Context, key string) string {

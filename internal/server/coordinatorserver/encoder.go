@@ -14,6 +14,9 @@ import (
 // message renews a worker's lease, so a large one on a slow link would end the session.
 const messageTargetBytes = 256 << 10
 
+// Every new session gets its rechecks again, so a message of them that is too large for the link would never arrive.
+const recheckTargetBytes = 16 << 10
+
 // messageBuffer holds the tasks of one message. It is reused once the message is marshaled.
 type messageBuffer struct {
 	tasks []*pb.Task
@@ -65,10 +68,13 @@ func (encoder *messageEncoder) sendTasks(tasks []coordinator.Task, controls *pb.
 func (encoder *messageEncoder) encodeTasks(
 	buffer *messageBuffer, tasks []coordinator.Task,
 ) (runs []*pb.Run, encoded []*pb.Task) {
-	index := 0
-	for buffer.inputs = buffer.inputs[:0]; index < len(tasks) && len(buffer.inputs) < messageTargetBytes; index++ {
+	index, targetBytes := 0, messageTargetBytes
+	for buffer.inputs = buffer.inputs[:0]; index < len(tasks) && len(buffer.inputs) < targetBytes; index++ {
 		preloadInputs(tasks, index)
 		task := &tasks[index]
+		if task.Recheck {
+			targetBytes = recheckTargetBytes
+		}
 		if encoder.sentRuns[task.Run] != task.Description.GetSpec() {
 			encoder.sentRuns[task.Run], runs = task.Description.GetSpec(), append(runs, task.Description)
 		}

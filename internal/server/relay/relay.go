@@ -17,12 +17,18 @@ package relay
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/transport"
 )
+
+// On a slow link, the end of a session waits behind its tasks, which renew the worker's lease and start calls that no
+// barrier waits for. So they are discarded unless they arrive within backlogTimeout.
+const backlogTimeout = 300 * time.Millisecond
 
 // Config connects a relay to its cluster.
 type Config struct {
@@ -40,6 +46,9 @@ type Config struct {
 type Relay struct {
 	ctx    context.Context
 	config Config
+
+	// latestSessions maps a worker id to its latest session number, until backlogTimeout after that session.
+	latestSessions sync.Map
 
 	mutex sync.Mutex
 	// upstreams has the latest for each node that a worker has named as the coordinator.
@@ -70,7 +79,15 @@ func (relay *Relay) ServeSession(stream rpc.CoordinatorService_ScheduleServer, n
 			return err
 		}
 	}
-	return relay.getUpstream(nodeID, local).serveSession(stream, first)
+	workerID, number := first.GetAnnouncement().GetWorkerId(), first.GetAnnouncement().GetSessionNumber()
+	relay.latestSessions.Store(workerID, number)
+	err = relay.getUpstream(nodeID, local).serveSession(stream, first)
+	time.AfterFunc(backlogTimeout, func() {
+		if hasNoSuccessor := relay.latestSessions.CompareAndDelete(workerID, number); hasNoSuccessor {
+			transport.ResetIfBacklogged(stream.Context())
+		}
+	})
+	return err
 }
 
 // getUpstream replaces an upstream that has failed. local is nil if nodeID is another server.

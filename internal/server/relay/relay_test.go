@@ -329,3 +329,13 @@ func TestSaves_AreReturnedWhileTheStreamToTheLeaderDoesNotOpen(t *testing.T) {
 		require.Empty(f, receiveReturnedIDs(time.Minute), "the leader is only slow")
 	})
 }
+
+func TestSession_EndsWithoutWaitingForASlowWorkerToReadItsTasks(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		session := f.startSession(remoteNodeID)
+		require.NoError(f, session.send(&pb.CoordinatorMessage{Tasks: []*pb.Task{{}}}))
+		session.end(errors.New("no echo"))
+		time.Sleep(streamHeartbeatInterval)
+		require.Len(f, session.result, 1)
+	})
+}

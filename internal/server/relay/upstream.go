@@ -92,7 +92,11 @@ func (upstream *upstream) exchangeFrames(nodeID uint64) error {
 			return err
 		}
 		for _, frame := range response.GetFrames() {
-			if receiver, isOpen := upstream.sessions.Load(frame.GetSessionId()); isOpen {
+			switch receiver, isOpen := upstream.sessions.Load(frame.GetSessionId()); {
+			case !isOpen:
+			case frame.GetEnd() != nil && !frame.GetEnd().GetIsDrained(): // It must not wait behind tasks.
+				receiver.(*session).end(decodeEnd(frame.GetEnd()))
+			default:
 				receiver.(*session).frames.addItem(frame, len(frame.GetMessage()))
 			}
 		}
