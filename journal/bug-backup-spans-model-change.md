@@ -14,3 +14,4 @@ the change keeps the new model, because some may be that model's.
 **Cost.** One repeated backup.
 
 **Tests.** `TestABackupFailsIfItsStepsMayHaveBeenSavedAgainOrTheModelChanged` and `TestARestoredRunHasTheModelAndPauseStepOfItsRecords`.
+The tester's reproduction took the aborted download for a backup. It passed once it was adapted to repeat the backup, with its checks unchanged.

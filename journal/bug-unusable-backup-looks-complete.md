@@ -10,6 +10,6 @@ checksums that `restore` refused.
 **Fix.** The route refuses HTTP/1.0. The commands read the file with the restore's own reader. The remaining routes send one JSON value, which
 does not parse if it is truncated.
 
-**Cost.** `backup`, `restore` and `restore --check` each decode the whole file once on the user's machine.
+**Cost.** `backup`, `restore` and `restore --check` each decode the whole file once on the user's machine. The time was not measured.
 
 **Tests.** `TestABackupIsRefusedOverHTTP10` and `TestCheckFileRefusesWhatARestoreRefuses`.
