@@ -79,6 +79,9 @@ type call struct {
 	kind  callKind
 	// isAdopted is set if an earlier session of the worker started the call.
 	isAdopted bool
+	// adoptionCount sessions have announced the call's result while its step was released, the first at adoptionTime.
+	adoptionCount int32
+	adoptionTime  time.Duration
 	// wasUnsavedAtScan is set by recheckUnsavedResults.
 	wasUnsavedAtScan bool
 	// These two belong to callIndex.

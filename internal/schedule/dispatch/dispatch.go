@@ -98,6 +98,8 @@ type Dispatcher struct {
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
 	recheckQueue        []*call
 	nextUnsavedScanTime time.Duration
+	// holdEndTimes, which may be nil, has the workers whose results were abandoned. It outlasts their sessions.
+	holdEndTimes map[WorkerID]time.Duration
 
 	lastCallID CallID
 	// decisionTime is the time of the latest Decide.

@@ -245,5 +245,5 @@ func TestAWaitingTaskIsNoEvidenceOfAHang(t *testing.T) {
 		return 200 * time.Millisecond, &pb.CallReport{}
 	}
 	service.serveCalls(30 * time.Second)
-	require.Zero(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_CANCELED], "canceled calls")
+	require.Zero(t, service.counts[pb.Outcome_OUTCOME_CANCELED], "canceled calls")
 }

@@ -19,6 +19,9 @@ const unsavedResultInterval = 10 * time.Second
 // A worker that cannot send records gets no task for brokenWorkerHold. It repeats that report sooner.
 const brokenWorkerHold = time.Minute
 
+// A result is abandoned once maxAdoptionCount sessions have announced it, over at least unsavedResultInterval.
+const maxAdoptionCount = 4
+
 // LostCall is a call that no worker will save. It keeps its lease until RequeueCall.
 type LostCall struct {
 	Run   world.RunUID
@@ -52,7 +55,7 @@ func (dispatcher *Dispatcher) RequeueCall(lost LostCall) {
 // affected, because the shard is then the cause, and the repeated calls would not be saved either.
 func (dispatcher *Dispatcher) AbandonResults(now time.Duration, id WorkerID) {
 	broken, affectedCount := dispatcher.workers[id], 0
-	isOverdue := func(call *call) bool { return call.wasUnsavedAtScan }
+	isOverdue := func(call *call) bool { return call.wasUnsavedAtScan || call.adoptionCount > 0 }
 	for _, worker := range dispatcher.workers {
 		if worker == broken || worker.HoldCount > 0 || slices.ContainsFunc(worker.calls, isOverdue) {
 			affectedCount++
@@ -67,11 +70,37 @@ func (dispatcher *Dispatcher) AbandonResults(now time.Duration, id WorkerID) {
 			call.run.reportLostCall(call)
 		}
 	}
+	if dispatcher.holdEndTimes == nil {
+		dispatcher.holdEndTimes = map[WorkerID]time.Duration{}
+	}
+	dispatcher.holdEndTimes[id] = now + brokenWorkerHold
+	dispatcher.holdWorker(broken)
+}
+
+func (dispatcher *Dispatcher) holdWorker(broken *worker) {
+	id := WorkerID(broken.ID)
+	endTime := dispatcher.holdEndTimes[id]
 	broken.HoldCount++
-	dispatcher.timers.schedule(now+brokenWorkerHold, func() {
+	dispatcher.timers.schedule(endTime, func() {
+		if dispatcher.holdEndTimes[id] == endTime {
+			delete(dispatcher.holdEndTimes, id)
+		}
 		broken.HoldCount--
 		dispatcher.offerWorker(broken)
 	})
+}
+
+// checkAdoptedResults bounds the leases of a worker whose sessions keep ending before it can save their results.
+func (dispatcher *Dispatcher) checkAdoptedResults(now time.Duration, added *worker) {
+	isStuck := func(call *call) bool {
+		return call.adoptionCount >= maxAdoptionCount && now-call.adoptionTime >= unsavedResultInterval
+	}
+	if id := WorkerID(added.ID); now < dispatcher.holdEndTimes[id] {
+		dispatcher.holdWorker(added)
+	} else if now >= dispatcher.overloadEndTime && slices.ContainsFunc(added.calls, isStuck) {
+		dispatcher.RecordWarning(id, "its sessions keep ending before its results are saved")
+		dispatcher.AbandonResults(now, id)
+	}
 }
 
 // recheckUnsavedResults asks the workers whether they still have them. One that does ignores the recheck.

@@ -41,3 +41,26 @@ func TestNoResultIsRepeatedIfMostWorkersCannotSendTheirs(t *testing.T) {
 	}
 	require.Empty(t, fixture.takeStarts(time.Hour))
 }
+
+func TestAResultThatEverySessionAnnouncesAgainLosesItsLease(t *testing.T) {
+	fixture := newFixture(t, 1, 1)
+	run := fixture.addIsolatedAgents(1, nil)
+	first := fixture.takeOneStart(0)
+	fixture.reportOutcome(first, pb.Outcome_OUTCOME_SUCCEEDED)
+	reconnectWorker := func() []Start {
+		fixture.AddWorker(fixture.now, &pb.Announcement{
+			WorkerId: uint64(first.Worker), SlotCount: 1, CallCounts: fixture.getCallCounts(first.Worker),
+			Calls: []*pb.AnnouncedCall{announceCall(first, true)},
+		})
+		return fixture.takeStarts(2 * time.Second)
+	}
+	for range 5 {
+		require.Empty(t, reconnectWorker())
+	}
+	starts := append(reconnectWorker(), reconnectWorker()...)
+	require.Len(t, starts, 1)
+	require.NotEqual(t, first.Worker, starts[0].Worker)
+	require.Contains(t, fixture.Cancels, first.Assignment)
+	require.False(t, fixture.workers[first.Worker].AcceptsTasks())
+	require.Contains(t, run.GetStatistics().LastError, "sessions keep ending")
+}

@@ -26,7 +26,8 @@ func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, annou
 	if !announced.GetFinished() {
 		dispatcher.admitCall(now, adopted)
 	}
-	if adopted.run == nil || run.board != nil && adopted.Step <= run.board.GetClock(adopted.Agent) {
+	isAbandoned := announced.GetFinished() && now < dispatcher.holdEndTimes[WorkerID(worker.ID)]
+	if adopted.run == nil || isAbandoned || run.board != nil && adopted.Step <= run.board.GetClock(adopted.Agent) {
 		dispatcher.pending.Cancels = append(dispatcher.pending.Cancels, adopted.getAssignment())
 		if !announced.GetFinished() {
 			dispatcher.setCallState(adopted, callSaved)
@@ -36,8 +37,15 @@ func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, annou
 	for previous := range run.listCalls(adopted.Agent) {
 		if previous.id == adopted.id {
 			adopted.startTime, adopted.result = previous.startTime, previous.result
+			adopted.adoptionCount, adopted.adoptionTime = previous.adoptionCount, previous.adoptionTime
 			dispatcher.setCallState(previous, callEnded)
 		}
+	}
+	if announced.GetFinished() && run.isReleased(adopted.AgentStep) {
+		if adopted.adoptionCount == 0 {
+			adopted.adoptionTime = now
+		}
+		adopted.adoptionCount++
 	}
 	if announced.GetFinished() {
 		dispatcher.setCallState(adopted, callSucceeded)

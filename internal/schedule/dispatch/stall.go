@@ -36,6 +36,9 @@ func shiftRotation(started routing.Placement) {
 	}
 }
 
+// countStartedCalls leaves out prefetched tasks, which the model has not received.
+func (worker *worker) countStartedCalls() int { return worker.BusySlotCount - len(worker.waiting) }
+
 // stallTrial is the latest step that was repeated to test whether a stall is real.
 type stallTrial struct {
 	world.AgentStep
@@ -69,7 +72,7 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWork
 		hasLongGap = hasLongGap || route.ResponseGap.Exceeds(now, route.RunningCount, endpointThreshold)
 	}
 	for _, worker := range silentWorkers {
-		hasLongGap = hasLongGap || worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold)
+		hasLongGap = hasLongGap || worker.ResponseGap.Exceeds(now, worker.countStartedCalls(), threshold)
 	}
 	if !hasLongGap || typicalLatency == 0 {
 		return
@@ -91,7 +94,7 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWork
 				isProbe && endpoint.IsFailing()) && run.routes.HasHealthyRoute()
 		// Because of shiftRotation, a worker's first agents are all slow only by chance.
 		hasNeverSucceeded := worker.lastSuccess.endpoint == nil
-		isWorkerStalled := worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold) &&
+		isWorkerStalled := worker.ResponseGap.Exceeds(now, worker.countStartedCalls(), threshold) &&
 			(worker.ResponseGap.IsStalled || (isUnexplained || hasNeverSucceeded) && areWorkersFew && !mayBeQueued)
 		gap := &worker.ResponseGap
 		if isEndpointStalled {
@@ -151,7 +154,7 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 	}
 	var silentWorkers []*worker
 	for _, worker := range dispatcher.workers {
-		if worker.ResponseGap.Exceeds(now, worker.BusySlotCount, minStallDuration) {
+		if worker.ResponseGap.Exceeds(now, worker.countStartedCalls(), minStallDuration) {
 			silentWorkers = append(silentWorkers, worker)
 		}
 	}

@@ -109,6 +109,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	for _, announced := range announcement.GetCalls() {
 		dispatcher.adoptCall(now, added, announced)
 	}
+	dispatcher.checkAdoptedResults(now, added)
 	dispatcher.offerWorker(added)
 	return true
 }

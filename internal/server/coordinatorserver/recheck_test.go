@@ -18,7 +18,7 @@ func TestRechecksTravelInMessagesThatASlowLinkDeliversWithinTheLease(t *testing.
 	const taskCount = 200
 	recheck := coordinator.Task{
 		Start: dispatch.Start{Recheck: true}, IDs: []string{"a"}, State: world.State{Public: &world.Value{}},
-		Private: world.Value{Bytes: bytes.Repeat([]byte("1"), 2000)},
+		Private: world.Value{Bytes: bytes.Repeat([]byte("1"), world.MaxInlineBytes)},
 	}
 	sentCount := 0
 	encoder := newMessageEncoder(func(message *pb.CoordinatorMessage) error {
