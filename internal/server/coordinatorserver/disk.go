@@ -20,7 +20,8 @@ func (driver *driver) monitorServers() {
 		statuses := queryAllNodes(driver, statusTimeout, driver.cluster.GetNodeStatus)
 		event := coordinator.DisksMeasured{Routing: driver.cluster.GetRouting(), Statuses: statuses}
 		driver.staging.measurement.Store(new(event)) // a copy, since the loop sets QueueDelay
-		if isFirst {                                 // Its read delays are those of the election, and do not indicate an overload.
+		// Its read delays are those of the election, and do not indicate an overload.
+		if isFirst {
 			continue
 		}
 		postTime := time.Now()
