@@ -280,8 +280,10 @@ func addRepairCheck(row targetedFault) targetedFault {
 }
 
 // changeStoredRecord makes a stopped server's replica differ from the others, although every block checksum is valid.
-// It changes only the latency of a call, which readers do not see.
+// It changes only the latency of a call, which readers do not see. Like a value of store format 3, the new one has no
+// checksum of its own, so only a comparison finds it.
 func changeStoredRecord(h *harness, server *cluster.Process) {
+	const valueHeaderBytes = 8
 	h.hasChangedRecord = true
 	directory := server.FindFiles("shard-0/state-*")[0]
 	database, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
@@ -291,7 +293,7 @@ func changeStoredRecord(h *harness, server *cluster.Process) {
 	var record world.Record
 	for iterator.SeekLT([]byte("r")); record.Step == 0; {
 		require.True(h.t, iterator.Next(), "the store has no record of step 1")
-		_, err = world.DecodeRecord(iterator.Value(), &record)
+		_, err = world.DecodeRecord(iterator.Value()[valueHeaderBytes:], &record)
 		require.NoError(h.t, err)
 	}
 	record.Latency *= 1 + 1<<server.ID

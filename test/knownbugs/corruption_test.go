@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -87,9 +86,10 @@ func TestReplicaServesNoWrongContentUnderValidChecksums(t *testing.T) {
 	var actual string
 	pollUntil(cluster.WaitTimeout, func() bool {
 		actual = c.waitForBody(server, path)
-		return actual != expected
+		return actual != expected || strings.Contains(server.ReadLog(), "repaired the replica")
 	})
-	require.Equal(knownbug.ExpectFailure(t), expected, actual)
+	require.Equal(t, expected, actual)
+	require.Contains(t, server.ReadLog(), "repaired the replica")
 }
 
 func TestReplicasRepairFlipsInDifferentTablesOfTheMessageIndex(t *testing.T) {

@@ -185,7 +185,7 @@ func (update *update) writeRecord(uid world.RunUID, record *world.Record, encode
 	update.summary = appendStoredSummary(update.summary[:0], record, len(encoded))
 	if len(update.summary) > 0 {
 		key := appendRecordKey(buffer[:0], prefixSummary, uid, record.AgentStep)
-		if err := update.batch.Set(key, update.summary, nil); err != nil {
+		if err := writeValue(update.batch, key, update.summary); err != nil {
 			return err
 		}
 	}

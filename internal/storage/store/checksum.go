@@ -132,7 +132,7 @@ func (hasher *rangeHasher) hashKeys(start, end []byte) (actualEnd []byte, err er
 	var framedKey []byte
 	for iterator.SeekGE(start); iterator.Valid() && bytes.Compare(iterator.Key(), end) < 0; iterator.Next() {
 		key := iterator.Key()
-		value, err := iterator.ValueAndErr()
+		value, err := readValue(iterator)
 		if err != nil {
 			return nil, err
 		}

@@ -85,8 +85,11 @@ func TestChecksumsRevealEveryChangedOrMissingKey(t *testing.T) {
 	require.NoError(t, iterateRange(intact.database, keys, func(iterator *pebble.Iterator) error {
 		keyCount++
 		key, value := iterator.Key(), iterator.Value()
+		payload, err := readValue(iterator)
+		require.NoError(t, err)
 		// The suffix is an unknown field of any message.
-		require.NoError(t, damaged.database.Set(key, append(bytes.Clone(value), 0xf8, 0x07, 1), pebble.NoSync))
+		changed := appendValue(nil, key, append(bytes.Clone(payload), 0xf8, 0x07, 1))
+		require.NoError(t, damaged.database.Set(key, changed, pebble.NoSync))
 		require.Positive(t, countMismatches(t, intact, damaged, 5000), "changed key %q", key)
 		require.NoError(t, damaged.database.Delete(key, pebble.NoSync))
 		require.Positive(t, countMismatches(t, intact, damaged, 5000), "missing key %q", key)

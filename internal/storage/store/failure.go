@@ -34,6 +34,9 @@ func (store *Store) blockOnError(err error) error {
 
 // handleError records corruption, and stops the store after any other error.
 func (store *Store) handleError(err error) error {
+	if wrongValue, isWrong := errors.AsType[valueChecksumError](err); isWrong {
+		_ = store.reportDamage(store.getValuesPath(wrongValue.key), wrongValue)
+	}
 	switch {
 	case err == nil, errors.Is(err, errRepairedDuringRead):
 	case errors.Is(err, datadir.ErrCorrupt): // That is recorded where it is created.

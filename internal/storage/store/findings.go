@@ -36,9 +36,12 @@ func (store *Store) haltIfMarkedInvalid() {
 	}
 }
 
+// hasDamageMarker is false for manifests, which each start verifies.
+func hasDamageMarker(path string) bool { return isDataFile(path) || isValuesPath(path) }
+
 // writeDamageMarker only logs a failure, since every read of the damage fails by itself.
 func (store *Store) writeDamageMarker(path string) {
-	if !isDataFile(path) {
+	if !hasDamageMarker(path) {
 		return
 	}
 	if err := datadir.ReplaceFile(store.config.FS, path+datadir.DamagedSuffix, nil); err != nil {
@@ -55,6 +58,10 @@ func (store *Store) clearDamage(path string, repair fileRepair) {
 func (store *Store) loadDamageMarkers() error {
 	return datadir.RemoveMatching(store.config.FS, store.config.Directory, func(name string) bool {
 		path, isMarker := strings.CutSuffix(store.getPath(name), datadir.DamagedSuffix)
+		if isMarker && isValuesPath(path) { // Repair verifies them.
+			_ = store.reportDamage(path, errChecksum)
+			return false
+		}
 		return isMarker && store.verifyLiveFile(path) == nil
 	})
 }
@@ -62,7 +69,7 @@ func (store *Store) loadDamageMarkers() error {
 // copyDamageMarkers lets a checkpoint in directory know its damage from the start.
 func (store *Store) copyDamageMarkers(directory string) (err error) {
 	for _, path := range store.damage.listPaths() {
-		if fileSystem := store.config.FS; isDataFile(path) {
+		if fileSystem := store.config.FS; hasDamageMarker(path) {
 			marker := fileSystem.PathJoin(directory, fileSystem.PathBase(path)+datadir.DamagedSuffix)
 			err = errors.Join(err, datadir.ReplaceFile(fileSystem, marker, nil))
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // formatVersion covers the keys below, their values and the encoding of world.Record.
-const formatVersion = 3
+const formatVersion = 4
 
 // The first byte of a key. Integers in keys are big endian, so keys sort numerically.
 const (
@@ -137,7 +137,7 @@ func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) error 
 	if err != nil {
 		return err
 	}
-	return batch.Set(key, value, nil)
+	return writeValue(batch, key, value)
 }
 
 // readMessage leaves message unchanged if key is absent.
@@ -185,7 +185,7 @@ func useIterator(database *pebble.DB, keys pebble.KeyRange, use func(*pebble.Ite
 }
 
 func decodeMessage(iterator *pebble.Iterator, message proto.Message) error {
-	value, err := iterator.ValueAndErr()
+	value, err := readValue(iterator)
 	if err != nil {
 		return err
 	}

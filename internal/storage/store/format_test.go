@@ -22,10 +22,17 @@ import (
 var updateFlag = flag.Bool("update", false, "write the golden files of a new formatVersion")
 
 // dumpKeys omits the garbage queue, which empties in the background.
-func dumpKeys(t *testing.T, store *Store) string {
+func dumpKeys(t *testing.T, store *Store) string { return dumpKeysWith(t, store, readValue) }
+
+// dumpStoredKeys includes the checksums of the values.
+func dumpStoredKeys(t *testing.T, store *Store) string {
+	return dumpKeysWith(t, store, (*pebble.Iterator).ValueAndErr)
+}
+
+func dumpKeysWith(t *testing.T, store *Store, read func(*pebble.Iterator) ([]byte, error)) string {
 	var dump strings.Builder
 	require.NoError(t, iterateRange(store.database, pebble.KeyRange{}, func(iterator *pebble.Iterator) error {
-		value, err := iterator.ValueAndErr()
+		value, err := read(iterator)
 		if key := iterator.Key(); key[0] != prefixGarbage {
 			fmt.Fprintf(&dump, "%c[%x] = [%x]\n", key[0], key[1:], value)
 		}
@@ -79,7 +86,7 @@ func TestFormatMatchesGoldenFiles(t *testing.T) {
 		makeFencedSave(testUID, 0xbb, edit, makeSpan(2, 302, 303, 305)),
 		makePut(testUID, "town", pb.RunState_RUN_STATE_PAUSED),
 		&pb.Command{Kind: &pb.Command_PutRoster{PutRoster: &pb.Roster{WorkerIds: []uint64{5}}}})
-	dump := dumpKeys(t, store)
+	dump := dumpStoredKeys(t, store)
 	require.NoError(t, store.Close())
 	if *updateFlag {
 		var archive strings.Builder
@@ -92,13 +99,13 @@ func TestFormatMatchesGoldenFiles(t *testing.T) {
 
 	expected := readGoldenKeys(t, formatVersion)
 	require.Equal(t, expected, dump, "newly written keys")
-	require.Equal(t, expected, dumpKeys(t, openStore(t, extractGoldenStore(t, formatVersion))), "archived keys")
+	require.Equal(t, expected, dumpStoredKeys(t, openStore(t, extractGoldenStore(t, formatVersion))), "archived keys")
 }
 
 func TestFormat1StoreOpensWholeAndContinues(t *testing.T) {
 	store := openStore(t, extractGoldenStore(t, 1))
 	expected := strings.NewReplacer(
-		"a[] = [0801", "a[] = [0803", // The format version.
+		"a[] = [0801", "a[] = [0804", // The format version.
 		"\ni[", "\ng[746f776e000000000000000007] = []\ni[", // The name index.
 	).Replace(readGoldenKeys(t, 1))
 	require.Equal(t, expected, dumpKeys(t, store))
@@ -126,7 +133,18 @@ func TestFormat2StoreOpensWholeAndContinues(t *testing.T) {
 	reopen := makeOpen(testUID, 0xbb, &pb.Generation{Id: 0xbb}, 1)
 	applyCommands(t, store, newTerm, reopen, newTerm, reopen)
 	require.NoError(t, store.CheckSave(testUID, 0xbb))
-	require.Contains(t, dumpKeys(t, store), "a[] = [0803")
+	require.Contains(t, dumpKeys(t, store), "a[] = [0804")
+}
+
+func TestFormat3StoreOpensWholeAndEqualsAReplicaWithChecksums(t *testing.T) {
+	store, peer := openStore(t, extractGoldenStore(t, 3)), openStore(t, extractGoldenStore(t, 4))
+	require.Equal(t, readGoldenKeys(t, 3), dumpKeys(t, store))
+	for _, replica := range []*Store{store, peer} {
+		applyCommands(t, replica, makeFencedSave(testUID, 0xbb, makeRecord(0, 301, 1)))
+		require.NoError(t, replica.Flush())
+	}
+	require.Zero(t, countMismatches(t, store, peer, 5000))
+	require.Equal(t, dumpKeys(t, peer), dumpKeys(t, store))
 }
 
 // The power fails at each write of the migration in turn.

@@ -68,10 +68,10 @@ func (store *Store) useReader(run *run, limit world.AgentStep, isSummary bool, r
 // findEncoded returns the record that begins at key, or nil. After nil, reader.records is at the next stored key.
 func (reader *recordReader) findEncoded(key world.AgentStep) ([]byte, error) {
 	if reader.summaries != nil && reader.summaries.findStep(key) {
-		return reader.summaries.iterator.ValueAndErr()
+		return readValue(reader.summaries.iterator)
 	}
 	if reader.records.findStep(key) {
-		return reader.records.iterator.ValueAndErr()
+		return readValue(reader.records.iterator)
 	}
 	return nil, reader.records.iterator.Error()
 }

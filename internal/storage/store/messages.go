@@ -80,7 +80,7 @@ func (queue *writeQueue) flushMessages(batch *pebble.Batch) error {
 	var buffer [messageKeyBytes]byte
 	for _, queued := range queue.messages {
 		key := appendMessageKey(buffer[:0], prefixMessage, queued.uid, queued.mailboxKey)
-		if err := batch.Set(key, queued.body, nil); err != nil {
+		if err := writeValue(batch, key, queued.body); err != nil {
 			return err
 		}
 	}
@@ -218,7 +218,7 @@ func (reader *messageReader) appendMessage(iterator *pebble.Iterator, key mailbo
 	if iterator.Key()[0] == prefixCarried {
 		err = decodeMessage(iterator, message)
 	} else {
-		message.Body, err = iterator.ValueAndErr()
+		message.Body, err = readValue(iterator)
 		message.Body = bytes.Clone(message.Body)
 	}
 	message.Key = pb.NewMailboxKey(key.recipient, key.MessageKey)

@@ -53,7 +53,7 @@ func fillPage(page *pb.Page, iterator *pebble.Iterator, request *pb.PageRequest)
 	iterator.SetBounds(request.GetStart(), request.GetEnd())
 	size := 0
 	for iterator.First(); iterator.Valid(); iterator.Next() {
-		value, err := iterator.ValueAndErr()
+		value, err := readValue(iterator)
 		if err != nil {
 			return err
 		}

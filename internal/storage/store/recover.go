@@ -28,7 +28,8 @@ func (store *Store) checkHeader(header *pb.StoreHeader) error {
 }
 
 // recoverState checks the header, and leaves the store in the current format. Format 3 only adds reopenings to
-// lineages, so a store of format 2 needs no migration. Its next batch writes the new version.
+// lineages, and format 4 checksums to new values, so a store of format 2 or 3 needs no migration. Its next batch writes
+// the new version.
 func (store *Store) recoverState() error {
 	header := store.buildHeader(0, 0)
 	if err := readMessage(store.database, []byte{prefixHeader}, header); err != nil {

@@ -58,6 +58,7 @@ func (store *Store) Repair(ctx context.Context, peers []statemachine.PageReader)
 
 func (s *salvager) repairFiles(paths []string) error {
 	var pending []string
+	var valuesErr error
 	for _, path := range paths {
 		switch isRepaired, err := s.repairLocally(path); {
 		case err != nil && !isUnreadable(err):
@@ -67,6 +68,8 @@ func (s *salvager) repairFiles(paths []string) error {
 			s.awaitEarlierOpen(path)
 		case isDataFile(path):
 			pending = append(pending, path)
+		case isValuesPath(path):
+			valuesErr = err
 		}
 	}
 	files, err := s.store.findLiveFiles(pending...)
@@ -80,7 +83,7 @@ func (s *salvager) repairFiles(paths []string) error {
 			s.store.clearDamage(path, fileRepair{isReplaced: true})
 		}
 	}
-	return cmp.Or(err, replaceErr)
+	return cmp.Or(err, replaceErr, valuesErr)
 }
 
 // awaitEarlierOpen reads a restored table once. Pebble shares one attempt to open a table among all concurrent reads,
@@ -95,13 +98,16 @@ func (s *salvager) awaitEarlierOpen(path string) {
 	}
 }
 
-// repairLocally handles the damage that needs no peer.
+// repairLocally handles the damage that needs no replacement of a file.
 func (s *salvager) repairLocally(path string) (isRepaired bool, err error) {
 	switch {
 	case strings.HasSuffix(path, blobSuffix):
 		return false, nil
 	case strings.HasSuffix(path, tableSuffix):
 		return s.store.reconcileTable(path)
+	case isValuesPath(path):
+		err = s.store.handleError(s.repairValues(path))
+		return err == nil, err
 	case path == s.store.config.Directory:
 		for cursor, isFirst := "", true; (isFirst || cursor != "") && s.ctx.Err() == nil; isFirst = false {
 			cursor, _, _ = s.store.VerifyFiles(cursor, stagedTableBytes) // It records what it finds.
@@ -265,7 +271,8 @@ func (stager *tableStager) addKey(key, value []byte) error {
 		stager.writer = sstable.NewWriter(
 			objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, store.database.TableFormat()))
 	}
-	if err := stager.writer.Set(key, value); err != nil || stager.writer.Raw().EstimatedSize() < stagedTableBytes {
+	err := stager.writer.Set(key, appendValue(nil, key, value))
+	if err != nil || stager.writer.Raw().EstimatedSize() < stagedTableBytes {
 		return err
 	}
 	return stager.finishTable()

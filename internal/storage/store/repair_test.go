@@ -73,7 +73,7 @@ func drawLog(random *rand.Rand) (log []*pb.Command) {
 func readAllKeys(t *testing.T, store *Store) (content []string) {
 	require.NoError(t, store.Flush())
 	require.NoError(t, iterateRange(store.database, pebble.KeyRange{}, func(iterator *pebble.Iterator) error {
-		value, err := iterator.ValueAndErr()
+		value, err := readValue(iterator)
 		if iterator.Key()[0] != prefixGarbage {
 			content = append(content, string(iterator.Key()), string(value))
 		}
@@ -177,7 +177,7 @@ func hasLostKey(t *testing.T, intact *Store, stores []*Store) bool {
 	for pair := range slices.Chunk(readAllKeys(t, intact), 2) {
 		canRead := func(store *Store) (isEqual bool) {
 			_ = readKey(store.database, []byte(pair[0]), func(iterator *pebble.Iterator) error {
-				value, err := iterator.ValueAndErr()
+				value, err := readValue(iterator)
 				isEqual = err == nil && string(value) == pair[1]
 				return nil
 			})

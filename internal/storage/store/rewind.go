@@ -48,7 +48,7 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 }
 
 func decodeCurrentRecord(iterator *pebble.Iterator, record *world.Record) error {
-	encoded, err := iterator.ValueAndErr()
+	encoded, err := readValue(iterator)
 	if err == nil {
 		_, err = world.DecodeRecord(encoded, record)
 	}
@@ -74,6 +74,6 @@ func (update *update) cutSpans(run *run, keptStep world.Step, progress *pb.Progr
 		span.ClipSpan(first, keptStep)
 		key := appendSpanLength(appendRecordKey(nil, prefixRecord, run.uid, span.AgentStep), span.IdleStepCount)
 		return errors.Join(update.batch.Delete(iterator.Key(), nil),
-			update.batch.Set(key, world.AppendRecord(nil, &span), nil))
+			writeValue(update.batch, key, world.AppendRecord(nil, &span)))
 	})
 }

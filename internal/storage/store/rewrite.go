@@ -82,7 +82,7 @@ func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (
 	}
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	addKey := func(key, value []byte) error { return batch.Set(key, value, nil) }
+	addKey := func(key, value []byte) error { return writeValue(batch, key, value) }
 	// unread covers the batch's values from the first one that the store cannot read.
 	var unread pebble.KeyRange
 	err = useIterator(s.database, keys, func(iterator *pebble.Iterator) error {
@@ -99,7 +99,11 @@ func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (
 				size += value.Len()
 			}
 			if isInFile && unread.Start == nil {
-				if content, _, err := value.Value(nil); err != nil {
+				content, _, err := value.Value(nil)
+				if err == nil {
+					content, err = decodeValue(key, content)
+				}
+				if err != nil {
 					unread.Start = slices.Clone(key)
 				} else if err := addKey(key, content); err != nil {
 					return err

@@ -57,7 +57,7 @@ func (queue *writeQueue) flushRecords(batch *pebble.Batch) error {
 	for _, queued := range queue.order {
 		step := world.AgentStep{Step: world.Step(queued.key >> 32), Agent: world.AgentIndex(queued.key)}
 		key := appendSpanLength(appendRecordKey(buffer[:0], prefixRecord, queued.uid, step), queued.spanLength)
-		if err := batch.Set(key, queue.records[queued.index], nil); err != nil {
+		if err := writeValue(batch, key, queue.records[queued.index]); err != nil {
 			return err
 		}
 	}

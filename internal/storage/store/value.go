@@ -1,0 +1,74 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/storage/datadir"
+)
+
+// Each flush and compaction computes the checksums of its blocks from memory, so they do not show a value that changed
+// there, or that lies under another key. Since format 4 a value therefore begins with valueMagic and the CRC-32C of its
+// key and payload. Older values stay as they are. Checksums are local: replicas compare and exchange only payloads.
+
+const (
+	// valueMagic begins with an overlong varint that is not UTF-8 either, unlike any record, protobuf or JSON value.
+	valueMagic       = "\xfe\x00\xfd\xfc"
+	valueHeaderBytes = len(valueMagic) + crc32.Size
+)
+
+func computeValueChecksum(key, payload []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoliTable), castagnoliTable, payload)
+}
+
+func appendValue(buffer, key, payload []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, valueMagic...), computeValueChecksum(key, payload))
+	return append(buffer, payload...)
+}
+
+func writeValue(batch *pebble.Batch, key, payload []byte) error {
+	operation := batch.SetDeferred(len(key), valueHeaderBytes+len(payload))
+	copy(operation.Key, key)
+	appendValue(operation.Value[:0], operation.Key, payload)
+	return operation.Finish()
+}
+
+// readValue returns the payload at the iterator.
+func readValue(iterator *pebble.Iterator) ([]byte, error) {
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return nil, err
+	}
+	return decodeValue(iterator.Key(), value)
+}
+
+// decodeValue also recognizes a magic with one wrong byte, by the checksum that follows it.
+func decodeValue(key, value []byte) (payload []byte, err error) {
+	equalCount := 0
+	for index := range min(len(value), len(valueMagic)) {
+		if value[index] == valueMagic[index] {
+			equalCount++
+		}
+	}
+	switch {
+	case equalCount >= len(valueMagic)-1 && len(value) >= valueHeaderBytes &&
+		binary.LittleEndian.Uint32(value[len(valueMagic):]) == computeValueChecksum(key, value[valueHeaderBytes:]):
+		return value[valueHeaderBytes:], nil
+	case equalCount == len(valueMagic):
+		return nil, valueChecksumError{slices.Clone(key)}
+	}
+	return value, nil
+}
+
+// valueChecksumError is recorded by handleError.
+type valueChecksumError struct{ key []byte }
+
+func (err valueChecksumError) Error() string {
+	return fmt.Sprintf("the value of key %x in the record store %v: %v", err.key, datadir.ErrCorrupt, errChecksum)
+}
+
+func (valueChecksumError) Unwrap() error { return datadir.ErrCorrupt }

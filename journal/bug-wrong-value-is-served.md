@@ -1,0 +1,25 @@
+# A replica served a changed value under valid block checksums
+
+**Found by.** The model that wrote the scrub listed it as a limit. A model tester reproduced it.
+
+**Symptom.** After a value was edited inside an intact file, that replica returned it until a scrub had compared the replicas.
+
+**Cause.** Only blocks had checksums, and each flush and compaction computes those anew from memory.
+
+**Fix.** In record store format 4, each new value begins with a magic and the CRC-32C of its key and payload. Every read checks it,
+also one for a peer. A mismatch is damage: the read goes to another replica, and the repair replaces all wrong values with that prefix
+and run. No earlier value can begin with the magic, so nothing is migrated. Replicas compare and exchange only payloads, because they
+may have been upgraded at different log indexes.
+
+**Rejected.** Comparing two replicas in each read would double its cost, and could not tell which is wrong while the third is down.
+
+**Cost.** 3 to 8 bytes on disk for each record: 1.029 to 1.056 stored bytes for each byte in `BenchmarkRun`, and 87.7 to 90.9 bytes a
+step in `BenchmarkIdleRun`, with `-agents 1000 -steps 200`. In three alternating runs on a heavily loaded machine, applying a record
+took 5.87, 5.15 and 4.60 µs of CPU before, and 6.07, 5.75 and 5.60 µs after.
+
+**What remains.** Only a comparison finds a missing index key, a changed value of an earlier format, or one that was replaced whole
+without a header or changed before it was applied. A checkpoint copies a wrong value with its checksum, so the copy does not serve it.
+But if all correct replicas are replaced before a read or scrub finds it, that record is lost.
+
+**Tests.** `TestRepair_ReplacesAWrongValueThatNoReadReturns`, `TestReplicaServesNoWrongContentUnderValidChecksums` and
+`TestFormat3StoreOpensWholeAndEqualsAReplicaWithChecksums`.
