@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	cockroacherrors "github.com/cockroachdb/errors"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/storage/datadir"
@@ -39,6 +42,25 @@ func TestVerifyFiles_RestoresMissingManifestsAndMarkers(t *testing.T) {
 			require.NoError(t, store.GetDamage())
 			requireRepair(t, store, peer)
 		})
+	}
+}
+
+func TestVerifyFiles_ReportsAnUnreadableManifestOrCopy(t *testing.T) {
+	for _, pattern := range []string{"/records/MANIFEST-*.copy", "/records/MANIFEST-*"} {
+		config, _ := openReplicas(t)
+		var isFailing atomic.Bool
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isMatch, _ := path.Match(pattern, operation.Path)
+			if isMatch && operation.Kind == errorfs.OpFileRead && isFailing.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		store := openStore(t, config)
+		isFailing.Store(true)
+		require.ErrorIs(t, verifyStore(store), datadir.ErrCorrupt)
+		require.NoError(t, store.Close())
+		openStore(t, config) // An error would stop the server.
 	}
 }
 
