@@ -1385,8 +1385,10 @@ type Routing struct {
 	LoopbackId uint64 `protobuf:"fixed64,7,opt,name=loopback_id,json=loopbackId,proto3" json:"loopback_id,omitempty"`
 	// The addresses of the removed servers.
 	FormerAddresses []string `protobuf:"bytes,8,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A committed entry of each shard that the sender leads. Set only by WatchRouting.
+	Commits       map[int32]*LogPosition `protobuf:"bytes,9,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routing) Reset() {
@@ -1468,6 +1470,127 @@ func (x *Routing) GetFormerAddresses() []string {
 	return nil
 }
 
+func (x *Routing) GetCommits() map[int32]*LogPosition {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_outstep_v1_shard_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_shard_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// ClusterEvidence is what a worker remembers from routing tables. It is empty before the first table.
+type ClusterEvidence struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ServerIds []uint64               `protobuf:"varint,2,rep,packed,name=server_ids,json=serverIds,proto3" json:"server_ids,omitempty"`
+	// By shard.
+	Commits       map[int32]*LogPosition `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterEvidence) Reset() {
+	*x = ClusterEvidence{}
+	mi := &file_outstep_v1_shard_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterEvidence) ProtoMessage() {}
+
+func (x *ClusterEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_shard_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterEvidence.ProtoReflect.Descriptor instead.
+func (*ClusterEvidence) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ClusterEvidence) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ClusterEvidence) GetServerIds() []uint64 {
+	if x != nil {
+		return x.ServerIds
+	}
+	return nil
+}
+
+func (x *ClusterEvidence) GetCommits() map[int32]*LogPosition {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
 type ShardRoute struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A node id, or 0 while unknown.
@@ -1487,7 +1610,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[21]
+	mi := &file_outstep_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1622,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[21]
+	mi := &file_outstep_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1635,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardRoute) GetLeader() uint64 {
@@ -1572,7 +1695,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[22]
+	mi := &file_outstep_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1707,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[22]
+	mi := &file_outstep_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1720,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStatus) GetRouting() *Routing {
@@ -1759,7 +1882,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x120\n" +
 	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\x129\n" +
-	"\fcarried_keys\x18\x03 \x03(\v2\x16.outstep.v1.MailboxKeyR\vcarriedKeys\"\x99\x02\n" +
+	"\fcarried_keys\x18\x03 \x03(\v2\x16.outstep.v1.MailboxKeyR\vcarriedKeys\"\xaa\x03\n" +
 	"\aRouting\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.outstep.v1.ShardRouteR\x06shards\x12,\n" +
@@ -1770,7 +1893,23 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vloopback_id\x18\a \x01(\x06R\n" +
 	"loopbackId\x12)\n" +
-	"\x10former_addresses\x18\b \x03(\tR\x0fformerAddressesJ\x04\b\x03\x10\x04R\x05epoch\"\xbb\x01\n" +
+	"\x10former_addresses\x18\b \x03(\tR\x0fformerAddresses\x12:\n" +
+	"\acommits\x18\t \x03(\v2 .outstep.v1.Routing.CommitsEntryR\acommits\x1aS\n" +
+	"\fCommitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.outstep.v1.LogPositionR\x05value:\x028\x01J\x04\b\x03\x10\x04R\x05epoch\"7\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe8\x01\n" +
+	"\x0fClusterEvidence\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
+	"\n" +
+	"server_ids\x18\x02 \x03(\x04R\tserverIds\x12B\n" +
+	"\acommits\x18\x03 \x03(\v2(.outstep.v1.ClusterEvidence.CommitsEntryR\acommits\x1aS\n" +
+	"\fCommitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.outstep.v1.LogPositionR\x05value:\x028\x01\"\xbb\x01\n" +
 	"\n" +
 	"ShardRoute\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x12\n" +
@@ -1799,7 +1938,7 @@ func file_outstep_v1_shard_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_shard_proto_rawDescData
 }
 
-var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_outstep_v1_shard_proto_goTypes = []any{
 	(*ProposeRequest)(nil),      // 0: outstep.v1.ProposeRequest
 	(*SaveRequest)(nil),         // 1: outstep.v1.SaveRequest
@@ -1822,47 +1961,55 @@ var file_outstep_v1_shard_proto_goTypes = []any{
 	(*FollowRequest)(nil),       // 18: outstep.v1.FollowRequest
 	(*FollowResponse)(nil),      // 19: outstep.v1.FollowResponse
 	(*Routing)(nil),             // 20: outstep.v1.Routing
-	(*ShardRoute)(nil),          // 21: outstep.v1.ShardRoute
-	(*NodeStatus)(nil),          // 22: outstep.v1.NodeStatus
-	nil,                         // 23: outstep.v1.Progress.UsageEntry
-	nil,                         // 24: outstep.v1.FetchValuesResponse.ChainsEntry
-	(*Command)(nil),             // 25: outstep.v1.Command
-	(*RecordBatch)(nil),         // 26: outstep.v1.RecordBatch
-	(*Run)(nil),                 // 27: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 28: google.protobuf.Duration
-	(*Lineage)(nil),             // 29: outstep.v1.Lineage
-	(*MailboxKey)(nil),          // 30: outstep.v1.MailboxKey
-	(*Server)(nil),              // 31: outstep.v1.Server
+	(*LogPosition)(nil),         // 21: outstep.v1.LogPosition
+	(*ClusterEvidence)(nil),     // 22: outstep.v1.ClusterEvidence
+	(*ShardRoute)(nil),          // 23: outstep.v1.ShardRoute
+	(*NodeStatus)(nil),          // 24: outstep.v1.NodeStatus
+	nil,                         // 25: outstep.v1.Progress.UsageEntry
+	nil,                         // 26: outstep.v1.FetchValuesResponse.ChainsEntry
+	nil,                         // 27: outstep.v1.Routing.CommitsEntry
+	nil,                         // 28: outstep.v1.ClusterEvidence.CommitsEntry
+	(*Command)(nil),             // 29: outstep.v1.Command
+	(*RecordBatch)(nil),         // 30: outstep.v1.RecordBatch
+	(*Run)(nil),                 // 31: outstep.v1.Run
+	(*durationpb.Duration)(nil), // 32: google.protobuf.Duration
+	(*Lineage)(nil),             // 33: outstep.v1.Lineage
+	(*MailboxKey)(nil),          // 34: outstep.v1.MailboxKey
+	(*Server)(nil),              // 35: outstep.v1.Server
 }
 var file_outstep_v1_shard_proto_depIdxs = []int32{
-	25, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
-	26, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
-	27, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
+	29, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
+	30, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
+	31, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
 	5,  // 3: outstep.v1.GetProgressRequest.run:type_name -> outstep.v1.ShardRun
-	28, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
-	23, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
-	29, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
+	32, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
+	25, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
+	33, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
 	5,  // 7: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
-	28, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
+	32, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
 	5,  // 9: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
 	5,  // 10: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
 	12, // 11: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
-	24, // 12: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
+	26, // 12: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
 	5,  // 13: outstep.v1.ReadMessagesRequest.run:type_name -> outstep.v1.ShardRun
-	30, // 14: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
+	34, // 14: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
 	5,  // 15: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
-	28, // 16: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
+	32, // 16: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
 	8,  // 17: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
-	30, // 18: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
-	21, // 19: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
-	31, // 20: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
-	20, // 21: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	14, // 22: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	34, // 18: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
+	23, // 19: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
+	35, // 20: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
+	27, // 21: outstep.v1.Routing.commits:type_name -> outstep.v1.Routing.CommitsEntry
+	28, // 22: outstep.v1.ClusterEvidence.commits:type_name -> outstep.v1.ClusterEvidence.CommitsEntry
+	20, // 23: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
+	14, // 24: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
+	21, // 25: outstep.v1.Routing.CommitsEntry.value:type_name -> outstep.v1.LogPosition
+	21, // 26: outstep.v1.ClusterEvidence.CommitsEntry.value:type_name -> outstep.v1.LogPosition
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_shard_proto_init() }
@@ -1881,7 +2028,7 @@ func file_outstep_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_shard_proto_rawDesc), len(file_outstep_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,7 +27,7 @@ var File_outstep_v1_shard_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_shard_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1eoutstep/v1/shard_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/command.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto2\xf4\x06\n" +
+	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/command.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto2\xf9\x06\n" +
 	"\fShardService\x12=\n" +
 	"\aPropose\x12\x1a.outstep.v1.ProposeRequest\x1a\x16.google.protobuf.Empty\x12=\n" +
 	"\x04Save\x12\x17.outstep.v1.SaveRequest\x1a\x18.outstep.v1.SaveResponse(\x010\x01\x124\n" +
@@ -39,8 +39,8 @@ const file_outstep_v1_shard_service_proto_rawDesc = "" +
 	"\vScanRecords\x12\x1e.outstep.v1.ScanRecordsRequest\x1a\x17.outstep.v1.RecordBatch0\x01\x12P\n" +
 	"\vFetchValues\x12\x1e.outstep.v1.FetchValuesRequest\x1a\x1f.outstep.v1.FetchValuesResponse0\x01\x12H\n" +
 	"\fReadMessages\x12\x1f.outstep.v1.ReadMessagesRequest\x1a\x17.outstep.v1.MessageList\x12A\n" +
-	"\x06Follow\x12\x19.outstep.v1.FollowRequest\x1a\x1a.outstep.v1.FollowResponse0\x01\x12=\n" +
-	"\fWatchRouting\x12\x16.google.protobuf.Empty\x1a\x13.outstep.v1.Routing0\x01\x12?\n" +
+	"\x06Follow\x12\x19.outstep.v1.FollowRequest\x1a\x1a.outstep.v1.FollowResponse0\x01\x12B\n" +
+	"\fWatchRouting\x12\x1b.outstep.v1.ClusterEvidence\x1a\x13.outstep.v1.Routing0\x01\x12?\n" +
 	"\rGetNodeStatus\x12\x16.google.protobuf.Empty\x1a\x16.outstep.v1.NodeStatusB\x16Z\x14outstep/internal/rpcb\x06proto3"
 
 var file_outstep_v1_shard_service_proto_goTypes = []any{
@@ -55,17 +55,18 @@ var file_outstep_v1_shard_service_proto_goTypes = []any{
 	(*pb.FetchValuesRequest)(nil),  // 8: outstep.v1.FetchValuesRequest
 	(*pb.ReadMessagesRequest)(nil), // 9: outstep.v1.ReadMessagesRequest
 	(*pb.FollowRequest)(nil),       // 10: outstep.v1.FollowRequest
-	(*pb.SaveResponse)(nil),        // 11: outstep.v1.SaveResponse
-	(*pb.Run)(nil),                 // 12: outstep.v1.Run
-	(*pb.ListRunsResponse)(nil),    // 13: outstep.v1.ListRunsResponse
-	(*pb.AgentIDs)(nil),            // 14: outstep.v1.AgentIDs
-	(*pb.Progress)(nil),            // 15: outstep.v1.Progress
-	(*pb.RecordBatch)(nil),         // 16: outstep.v1.RecordBatch
-	(*pb.FetchValuesResponse)(nil), // 17: outstep.v1.FetchValuesResponse
-	(*pb.MessageList)(nil),         // 18: outstep.v1.MessageList
-	(*pb.FollowResponse)(nil),      // 19: outstep.v1.FollowResponse
-	(*pb.Routing)(nil),             // 20: outstep.v1.Routing
-	(*pb.NodeStatus)(nil),          // 21: outstep.v1.NodeStatus
+	(*pb.ClusterEvidence)(nil),     // 11: outstep.v1.ClusterEvidence
+	(*pb.SaveResponse)(nil),        // 12: outstep.v1.SaveResponse
+	(*pb.Run)(nil),                 // 13: outstep.v1.Run
+	(*pb.ListRunsResponse)(nil),    // 14: outstep.v1.ListRunsResponse
+	(*pb.AgentIDs)(nil),            // 15: outstep.v1.AgentIDs
+	(*pb.Progress)(nil),            // 16: outstep.v1.Progress
+	(*pb.RecordBatch)(nil),         // 17: outstep.v1.RecordBatch
+	(*pb.FetchValuesResponse)(nil), // 18: outstep.v1.FetchValuesResponse
+	(*pb.MessageList)(nil),         // 19: outstep.v1.MessageList
+	(*pb.FollowResponse)(nil),      // 20: outstep.v1.FollowResponse
+	(*pb.Routing)(nil),             // 21: outstep.v1.Routing
+	(*pb.NodeStatus)(nil),          // 22: outstep.v1.NodeStatus
 }
 var file_outstep_v1_shard_service_proto_depIdxs = []int32{
 	0,  // 0: outstep.v1.ShardService.Propose:input_type -> outstep.v1.ProposeRequest
@@ -79,21 +80,21 @@ var file_outstep_v1_shard_service_proto_depIdxs = []int32{
 	8,  // 8: outstep.v1.ShardService.FetchValues:input_type -> outstep.v1.FetchValuesRequest
 	9,  // 9: outstep.v1.ShardService.ReadMessages:input_type -> outstep.v1.ReadMessagesRequest
 	10, // 10: outstep.v1.ShardService.Follow:input_type -> outstep.v1.FollowRequest
-	3,  // 11: outstep.v1.ShardService.WatchRouting:input_type -> google.protobuf.Empty
+	11, // 11: outstep.v1.ShardService.WatchRouting:input_type -> outstep.v1.ClusterEvidence
 	3,  // 12: outstep.v1.ShardService.GetNodeStatus:input_type -> google.protobuf.Empty
 	3,  // 13: outstep.v1.ShardService.Propose:output_type -> google.protobuf.Empty
-	11, // 14: outstep.v1.ShardService.Save:output_type -> outstep.v1.SaveResponse
-	12, // 15: outstep.v1.ShardService.GetRun:output_type -> outstep.v1.Run
-	13, // 16: outstep.v1.ShardService.ListRuns:output_type -> outstep.v1.ListRunsResponse
-	14, // 17: outstep.v1.ShardService.ListAgentIDs:output_type -> outstep.v1.AgentIDs
-	15, // 18: outstep.v1.ShardService.GetProgress:output_type -> outstep.v1.Progress
-	16, // 19: outstep.v1.ShardService.GetRecord:output_type -> outstep.v1.RecordBatch
-	16, // 20: outstep.v1.ShardService.ScanRecords:output_type -> outstep.v1.RecordBatch
-	17, // 21: outstep.v1.ShardService.FetchValues:output_type -> outstep.v1.FetchValuesResponse
-	18, // 22: outstep.v1.ShardService.ReadMessages:output_type -> outstep.v1.MessageList
-	19, // 23: outstep.v1.ShardService.Follow:output_type -> outstep.v1.FollowResponse
-	20, // 24: outstep.v1.ShardService.WatchRouting:output_type -> outstep.v1.Routing
-	21, // 25: outstep.v1.ShardService.GetNodeStatus:output_type -> outstep.v1.NodeStatus
+	12, // 14: outstep.v1.ShardService.Save:output_type -> outstep.v1.SaveResponse
+	13, // 15: outstep.v1.ShardService.GetRun:output_type -> outstep.v1.Run
+	14, // 16: outstep.v1.ShardService.ListRuns:output_type -> outstep.v1.ListRunsResponse
+	15, // 17: outstep.v1.ShardService.ListAgentIDs:output_type -> outstep.v1.AgentIDs
+	16, // 18: outstep.v1.ShardService.GetProgress:output_type -> outstep.v1.Progress
+	17, // 19: outstep.v1.ShardService.GetRecord:output_type -> outstep.v1.RecordBatch
+	17, // 20: outstep.v1.ShardService.ScanRecords:output_type -> outstep.v1.RecordBatch
+	18, // 21: outstep.v1.ShardService.FetchValues:output_type -> outstep.v1.FetchValuesResponse
+	19, // 22: outstep.v1.ShardService.ReadMessages:output_type -> outstep.v1.MessageList
+	20, // 23: outstep.v1.ShardService.Follow:output_type -> outstep.v1.FollowResponse
+	21, // 24: outstep.v1.ShardService.WatchRouting:output_type -> outstep.v1.Routing
+	22, // 25: outstep.v1.ShardService.GetNodeStatus:output_type -> outstep.v1.NodeStatus
 	13, // [13:26] is the sub-list for method output_type
 	0,  // [0:13] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name

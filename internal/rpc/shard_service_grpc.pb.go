@@ -72,7 +72,7 @@ type ShardServiceClient interface {
 	// at once. A consumer that falls too far behind gets UNAVAILABLE.
 	Follow(ctx context.Context, in *pb.FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.FollowResponse], error)
 	// Sends the routing table at once and after each change.
-	WatchRouting(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Routing], error)
+	WatchRouting(ctx context.Context, in *pb.ClusterEvidence, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Routing], error)
 	GetNodeStatus(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.NodeStatus, error)
 }
 
@@ -233,13 +233,13 @@ func (c *shardServiceClient) Follow(ctx context.Context, in *pb.FollowRequest, o
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_FollowClient = grpc.ServerStreamingClient[pb.FollowResponse]
 
-func (c *shardServiceClient) WatchRouting(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Routing], error) {
+func (c *shardServiceClient) WatchRouting(ctx context.Context, in *pb.ClusterEvidence, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Routing], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[5], ShardService_WatchRouting_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[emptypb.Empty, pb.Routing]{ClientStream: stream}
+	x := &grpc.GenericClientStream[pb.ClusterEvidence, pb.Routing]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -298,7 +298,7 @@ type ShardServiceServer interface {
 	// at once. A consumer that falls too far behind gets UNAVAILABLE.
 	Follow(*pb.FollowRequest, grpc.ServerStreamingServer[pb.FollowResponse]) error
 	// Sends the routing table at once and after each change.
-	WatchRouting(*emptypb.Empty, grpc.ServerStreamingServer[pb.Routing]) error
+	WatchRouting(*pb.ClusterEvidence, grpc.ServerStreamingServer[pb.Routing]) error
 	GetNodeStatus(context.Context, *emptypb.Empty) (*pb.NodeStatus, error)
 	mustEmbedUnimplementedShardServiceServer()
 }
@@ -343,7 +343,7 @@ func (UnimplementedShardServiceServer) ReadMessages(context.Context, *pb.ReadMes
 func (UnimplementedShardServiceServer) Follow(*pb.FollowRequest, grpc.ServerStreamingServer[pb.FollowResponse]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
 }
-func (UnimplementedShardServiceServer) WatchRouting(*emptypb.Empty, grpc.ServerStreamingServer[pb.Routing]) error {
+func (UnimplementedShardServiceServer) WatchRouting(*pb.ClusterEvidence, grpc.ServerStreamingServer[pb.Routing]) error {
 	return status.Error(codes.Unimplemented, "method WatchRouting not implemented")
 }
 func (UnimplementedShardServiceServer) GetNodeStatus(context.Context, *emptypb.Empty) (*pb.NodeStatus, error) {
@@ -530,11 +530,11 @@ func _ShardService_Follow_Handler(srv interface{}, stream grpc.ServerStream) err
 type ShardService_FollowServer = grpc.ServerStreamingServer[pb.FollowResponse]
 
 func _ShardService_WatchRouting_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(emptypb.Empty)
+	m := new(pb.ClusterEvidence)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(ShardServiceServer).WatchRouting(m, &grpc.GenericServerStream[emptypb.Empty, pb.Routing]{ServerStream: stream})
+	return srv.(ShardServiceServer).WatchRouting(m, &grpc.GenericServerStream[pb.ClusterEvidence, pb.Routing]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.

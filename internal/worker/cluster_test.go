@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
@@ -209,7 +208,7 @@ func (connection workerConnection) Write(data []byte) (int, error) {
 	return connection.Conn.Write(data)
 }
 
-func (node *fakeNode) WatchRouting(_ *emptypb.Empty, stream rpc.ShardService_WatchRoutingServer) error {
+func (node *fakeNode) WatchRouting(_ *pb.ClusterEvidence, stream rpc.ShardService_WatchRoutingServer) error {
 	for stream.Context().Err() == nil {
 		node.mutex.Lock()
 		routes, changed := slices.Repeat([]*pb.ShardRoute{node.route}, node.shardCount), node.routingChanged

@@ -39,7 +39,9 @@ func startFirstReleaseServer(t *testing.T) *firstReleaseServer {
 	return old
 }
 
-func (old *firstReleaseServer) WatchRouting(_ *emptypb.Empty, stream rpc.ShardService_WatchRoutingServer) error {
+func (old *firstReleaseServer) WatchRouting(
+	_ *pb.ClusterEvidence, stream rpc.ShardService_WatchRoutingServer,
+) error {
 	old.watchCount.Add(1)
 	return stream.Send(&pb.Routing{NodeId: 2, Shards: []*pb.ShardRoute{{Leader: 2, Term: 1}}})
 }

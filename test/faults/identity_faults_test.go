@@ -19,14 +19,15 @@ import (
 
 // withFoundersInOneZone leaves each shard with one replica on the first three servers, once others are added.
 var withFoundersInOneZone = options{
-	hasMoves: true, hasDirectWorkers: true, zones: []string{"a", "a", "a", "b", "c", "b", "c"},
+	hasMoves: true, holdsMoves: true, hasDirectWorkers: true, zones: []string{"a", "a", "a", "b", "c", "b", "c"},
 }
 
 var identityCases = []targetedFault{
 	{buildFounderFault("emptied_founders_of_five", 5, rejoinOlderCluster), listPlazas(varyingModel, threeOnThree)},
 	{buildFounderFault("emptied_founders_of_seven", 7, rejoinOlderCluster), listPlazas(varyingModel, threeOnThree)},
 	{buildFounderFault("emptied_founders_with_a_run", 5, keepNewerRun), listPlazas(varyingModel, oneOnThree)},
-	{fault{"emptied_retired_servers", emptyRetiredServers, withGrowth}, listPlazas(varyingModel, oneOnThree)},
+	{fault{"emptied_retired_servers", emptyRetiredServers,
+		options{hasMoves: true, holdsMoves: true, hasDirectWorkers: true}}, listPlazas(varyingModel, oneOnThree)},
 	{fault{"leftover_server", startLeftoverServer, withGrowth}, listPlazas(varyingModel, threeOnThree)},
 }
 
@@ -45,19 +46,13 @@ func buildFounderFault(name string, serverCount int, resolve func(h *harness, fo
 	}, withFoundersInOneZone}
 }
 
-// createSecondCluster starts stopped servers on empty disks, while workers and clients reach them but no other server
-// does. Nothing can tell them yet that they are wrong, so the readers name their cluster, as commands do.
+// createSecondCluster starts stopped servers on empty disks, which no other server reaches, and workers only too late.
+// Nothing can tell them yet that they are wrong, so the readers name their cluster, as commands do.
 func createSecondCluster(h *harness, founders []*cluster.Process) {
-	others := h.Servers[len(founders):]
-	clusterID := fetchClusterID(others[0])
+	clusterID := fetchClusterID(h.Servers[len(founders)])
 	h.observer.SetClusterID(clusterID)
-	for _, founder := range founders {
-		for _, other := range others {
-			cluster.BlockConnections(other, founder)
-		}
-	}
-	eraseDisks(founders...)
-	startProcesses(founders...)
+	require.NoError(h.t, os.WriteFile(filepath.Join(h.directory, "hold-evidence"), nil, 0o600))
+	startEmptyAndCutOff(h, founders)
 	for _, founder := range founders {
 		h.WaitUntil(founder.Name+" serves a second cluster", founder.IsReady)
 		require.NotEqual(h.t, clusterID, fetchClusterID(founder))
@@ -65,6 +60,16 @@ func createSecondCluster(h *harness, founders []*cluster.Process) {
 	sleepThroughTimeouts()
 	h.requireProgress()
 	h.controlRun("status") // A new command, whose first addresses are those of the second cluster.
+}
+
+func startEmptyAndCutOff(h *harness, founders []*cluster.Process) {
+	for _, founder := range founders {
+		for _, other := range h.Servers[len(founders):] {
+			cluster.BlockConnections(other, founder)
+		}
+	}
+	eraseDisks(founders...)
+	startProcesses(founders...)
 }
 
 // fetchClusterID returns "" if the server refuses the request.

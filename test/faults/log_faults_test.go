@@ -14,6 +14,8 @@ var logCases = []targetedFault{
 	buildLostLogCase("zeroed_log", zeroLog),
 	buildLostLogCase("restored_shard", buildDiskScript(`rm -r "$0/shard-0" && cp -a "$0.backup/shard-0" "$0"`)),
 	buildLostLogCase("restored_log", buildDiskScript(`cp -a "$0.backup/shard-0/log" "$0/shard-0"`)),
+	// Only the workers can reveal this one.
+	buildLostLogCase("rolled_back_disk", func(server *cluster.Process, _ *rand.Rand) { server.RollBackDisk() }),
 	{fault{"random_log_damage", injectRandomLogDamage, withFaultyDisks}, listPlazas(varyingModel, oneOnThree)},
 }
 

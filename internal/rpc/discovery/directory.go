@@ -122,6 +122,16 @@ func (directory *Directory) mergeList(address string) {
 	}
 }
 
+// ListServerIDs returns the servers of the chosen cluster's newest list.
+func (directory *Directory) ListServerIDs() (ids []uint64) {
+	if directory.newest != nil {
+		for _, server := range directory.newest.Servers {
+			ids = append(ids, server.ID)
+		}
+	}
+	return ids
+}
+
 // getLocalPort returns "" unless address names the machine of whoever dials it.
 func getLocalPort(address string) string {
 	host, port, _ := net.SplitHostPort(address) // port is empty after an error

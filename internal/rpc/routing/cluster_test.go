@@ -57,7 +57,7 @@ func (node *testNode) setTable(table *pb.Routing) {
 	node.table, node.changed = table, make(chan struct{})
 }
 
-func (node *testNode) WatchRouting(_ *emptypb.Empty, stream rpc.ShardService_WatchRoutingServer) error {
+func (node *testNode) WatchRouting(_ *pb.ClusterEvidence, stream rpc.ShardService_WatchRoutingServer) error {
 	node.tableGate.RLock()
 	table, changed := node.getTable()
 	node.tableGate.RUnlock()

@@ -56,6 +56,7 @@ func (tables *watchedTables) applyClusterChoice() {
 	previousID := tables.clusterID.Swap(clusterID)
 	hasSwitched := previousID != 0 && previousID != clusterID
 	if hasSwitched {
+		clear(tables.commits)
 		slog.Warn("switching to the cluster that now has all servers of the previous one",
 			"previous_cluster", previousID, "cluster", clusterID)
 	}

@@ -70,7 +70,8 @@ func (router *Router) probeNode(ctx context.Context, nodeID uint64, server *serv
 func (router *Router) fetchTable(ctx context.Context, nodeID uint64, server *server) (*pb.Routing, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_, table, err := openTableStream(router.addTarget(ctx, nodeID), server, grpc.WaitForReady(true))
+	_, table, err := openTableStream(router.addTarget(ctx, nodeID), server, grpc.WaitForReady(true),
+		func() *pb.ClusterEvidence { return &pb.ClusterEvidence{} })
 	return table, err
 }
 

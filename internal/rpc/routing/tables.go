@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
@@ -45,6 +45,8 @@ type watchedTables struct {
 	directory *discovery.Directory
 	// learned is the latest result of directory.ListLearned.
 	learned []string
+	// commits has the latest pb.Routing.Commits of the chosen cluster.
+	commits map[int32]*pb.LogPosition
 	// changed is closed and replaced when a table changes.
 	changed chan struct{}
 }
@@ -67,6 +69,7 @@ func watchTables(router *Router, addresses []string, security transport.Security
 	tables := &watchedTables{
 		router: router, security: security, revalidations: rate.Sometimes{Interval: probeTimeout},
 		directory: discovery.NewDirectory(addresses, security), changed: make(chan struct{}),
+		commits: map[int32]*pb.LogPosition{},
 	}
 	tables.unrejectedCount.Store(int64(len(addresses)))
 	tables.mutex.Lock()
@@ -159,11 +162,16 @@ func (tables *watchedTables) receiveTables(
 	if tables.hasTable(watch) {
 		expiry.Reset()
 	}
-	stream, table, err := openTableStream(transport.WithAnyCluster(ctx), watch.server, option)
+	stream, table, err := openTableStream(transport.WithAnyCluster(ctx), watch.server, option, tables.buildEvidence)
 	expiry.Stop()
-	for ; err == nil; table, err = stream.Recv() {
-		hasAnswered = true
-		tables.setTable(watch, table, cancel)
+	for previous := (*pb.Routing)(nil); err == nil; table, err = stream.Recv() {
+		commits := table.Commits
+		table.Commits = nil
+		if !proto.Equal(table, previous) {
+			tables.setTable(watch, table, cancel)
+		}
+		tables.recordCommits(table.GetClusterId(), commits)
+		hasAnswered, previous = true, table
 	}
 	if ctx.Err() != nil {
 		err = errUnresponsive
@@ -197,10 +205,16 @@ func (tables *watchedTables) setTable(watch *tableWatch, table *pb.Routing, endS
 
 // openTableStream returns the stream with its first table, which a server sends without a disk or a quorum.
 func openTableStream(
-	ctx context.Context, server *server, option grpc.CallOption,
+	ctx context.Context, server *server, option grpc.CallOption, buildEvidence func() *pb.ClusterEvidence,
 ) (rpc.ShardService_WatchRoutingClient, *pb.Routing, error) {
-	stream, err := rpc.NewShardServiceClient(server.connection).WatchRouting(ctx, &emptypb.Empty{}, option)
+	// The generated client takes its request before it waits for the connection, which lasts as long as the outage.
+	opened, err := server.connection.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true},
+		rpc.ShardService_WatchRouting_FullMethodName, option)
 	if err != nil {
+		return nil, nil, err
+	}
+	stream := &grpc.GenericClientStream[pb.ClusterEvidence, pb.Routing]{ClientStream: opened}
+	if err := stream.Send(buildEvidence()); err != nil { // The only request also closes the sending direction.
 		return nil, nil, err
 	}
 	table, err := stream.Recv()

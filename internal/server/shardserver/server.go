@@ -57,11 +57,13 @@ type server struct {
 	shardCount int
 
 	recordReads, valueReads *semaphore.Weighted
+	// witnessSlots has an element for each routing stream that gets the latest commits.
+	witnessSlots chan struct{}
 }
 
 func newServer() *server {
 	return &server{
-		shards:      map[int32]*localShard{},
+		shards: map[int32]*localShard{}, witnessSlots: make(chan struct{}, maxWitnessCount),
 		recordReads: semaphore.NewWeighted(maxStoreReadCount), valueReads: semaphore.NewWeighted(maxStoreReadCount),
 	}
 }
@@ -76,20 +78,6 @@ func New(host *replica.Host[*store.Store]) rpc.ShardServiceServer {
 		server.shards[int32(id)] = newLocalShard(id, host.GetHandle(id))
 	}
 	return server
-}
-
-func (server *server) WatchRouting(_ *emptypb.Empty, stream rpc.ShardService_WatchRoutingServer) error {
-	for {
-		routing, changed := server.host.GetRouting()
-		if err := stream.Send(routing); err != nil {
-			return err
-		}
-		select {
-		case <-changed:
-		case <-stream.Context().Done():
-			return convertError(stream.Context().Err())
-		}
-	}
 }
 
 func (server *server) GetNodeStatus(context.Context, *emptypb.Empty) (*pb.NodeStatus, error) {

@@ -79,10 +79,17 @@ type Placement struct {
 	PossibleHolders []uint64
 	// IsFoundingDelayed holds until running holders of which the server has never heard have had time to reach it.
 	IsFoundingDelayed bool
+	// WitnessedCommit, unless nil, is an entry that a worker knows to be committed.
+	WitnessedCommit *pb.LogPosition
 }
 
 func (p Placement) isKnown() bool {
 	return len(p.Nodes) >= MinReplicaCount
+}
+
+// isContradictedBy reports whether a log that ends at last lacks WitnessedCommit.
+func (p Placement) isContradictedBy(last position) bool {
+	return last.isBefore(position{term: p.WitnessedCommit.GetTerm(), index: p.WitnessedCommit.GetIndex()})
 }
 
 func (p Placement) includes(nodeID uint64) bool {

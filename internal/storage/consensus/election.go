@@ -1,6 +1,10 @@
 package consensus
 
-import "go.etcd.io/raft/v3"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
 
 // Only a leader's Raft node is ticked. The core times elections itself, because
 // the library's timeouts cannot be seeded or cut short when a connection closes.
@@ -58,12 +62,16 @@ func (e *electionTimer) endRollbackCheck() {
 //
 // After a start, every other voter must have checked the disk, and the candidate must reach their logs. The second
 // condition covers a rollback by one write that no peer has heard of, as a leader's last write can be.
+//
+// The check has no time limit for a candidate that lacks a witnessed entry. Such a one can win only after a rollback,
+// so that never delays a majority that has only crashed.
 func (e *electionTimer) mayVoteFor(last position) bool {
-	if e.self.tick >= e.rollbackCheckEndTick {
+	if e.self.tick >= e.rollbackCheckEndTick && !e.self.placement.isContradictedBy(last) {
 		return true
 	}
 	for _, member := range e.self.getCommittedConfiguration().GetMembers() {
-		if !member.IsVoter || member.NodeId == e.self.nodeID {
+		if !member.IsVoter || member.NodeId == e.self.nodeID ||
+			slices.Contains(e.self.placement.AbandonedNodes, member.NodeId) {
 			continue
 		}
 		peer := e.sessions.findByNodeID(member.NodeId)

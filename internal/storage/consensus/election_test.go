@@ -80,3 +80,25 @@ func TestVotersDoNotWaitForASilentCandidate(t *testing.T) {
 		"no leader 1.25 s after the candidate became silent")
 	require.NotEqual(t, candidate, group.findLeader())
 }
+
+func TestAWitnessedCommitDelaysOnlyTheElectionOfARolledBackMajority(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		group := startScriptedGroup(t, 1, 2, 3)
+		lagging, snapshot := group.stopReplica(3), group.cloneDisk(group.replicas[2].disk)
+		require.True(t, group.commitEntry())
+		last := group.replicas[1].self.log.getPosition()
+		group.placement.WitnessedCommit = &pb.LogPosition{Term: last.term, Index: last.index}
+		leader, follower := group.stopReplica(1), group.stopReplica(2)
+		if isRolledBack {
+			follower = snapshot
+		}
+		group.restartReplica(2, follower)
+		group.restartReplica(3, lagging)
+		require.Equal(t, !isRolledBack, group.commitEntry())
+		if isRolledBack {
+			require.Contains(t, group.replicas[2].GetStatus().WaitReason, "waits for servers [1]")
+		}
+		group.restartReplica(1, leader)
+		group.requireSettled()
+	}
+}

@@ -215,9 +215,11 @@ func (f *founding) makeEntry(epochID uint64) (*raftpb.Entry, error) {
 	return entry, err
 }
 
-// lacksGroup reports whether the replica can proceed only through a leader or a founding.
+// lacksGroup reports whether the replica can proceed only through a leader, or once its silent peers answer.
 func (f *founding) lacksGroup() bool {
-	return f.self.leader == raft.None && !f.self.isMember() && f.self.placement.isKnown()
+	self := f.self
+	return self.leader == raft.None && self.placement.isKnown() &&
+		(!self.isMember() || self.placement.isContradictedBy(self.log.getPosition()) && f.isElectable())
 }
 
 func (f *founding) describeWait() string {

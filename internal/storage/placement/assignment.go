@@ -40,6 +40,7 @@ func (c *Core) assignReplicas(replicas map[int]Replica) (placements map[int]cons
 			Nodes: shard.NodeIds, MayBootstrap: hasAllReports && !hasExisted, AbandonedNodes: removedIDs,
 			PossibleHolders:   c.listPossibleHolders(index, unmappedIDs),
 			IsFoundingDelayed: hasExisted && c.uptime < c.config.FoundingDelay,
+			WitnessedCommit:   c.evidence.commits[clusterShard{c.clusterMap.ClusterId, index}],
 		}
 	}
 	return placements, required

@@ -93,6 +93,8 @@ type State struct {
 	RemovedAddresses map[uint64]string
 	// OlderCluster, unless nil, has recently contacted a founder of this cluster.
 	OlderCluster *pb.OlderCluster
+	// EarlierServerIDs has the servers, known only to workers, for which this one waits instead of creating a cluster.
+	EarlierServerIDs []uint64
 	// Refusal, unless nil, is the answer to every request, because OlderCluster supersedes this one.
 	Refusal error
 	// RequiredShards lists the replicas to create, unless they exist. A replica is deleted only when its own status
@@ -119,6 +121,7 @@ type Core struct {
 	// isFounder is as in pb.NodeRecord.
 	isFounder    bool
 	supersession supersession
+	evidence     workerEvidence
 
 	// reports has the valid report of each peer, and this server's own as of the last Update.
 	reports map[uint64]*pb.NodeReport
@@ -140,6 +143,7 @@ func New(config Config, record *pb.NodeRecord) (*Core, error) {
 		clusterMap: record.GetMap(), bootstrappedShards: record.GetBootstrappedShards(),
 		isFounder: record.GetIsFounder(), reports: map[uint64]*pb.NodeReport{},
 		outsiderUptimes: map[uint64]time.Duration{},
+		evidence:        workerEvidence{map[uint64][]uint64{}, map[clusterShard]*pb.LogPosition{}},
 	}
 	if c.clusterMap == nil && record.GetLayout() != nil {
 		c.clusterMap = c.migrateLayout(record.Layout)
@@ -173,12 +177,14 @@ func (c *Core) Update(input Input) *State {
 	own := c.buildReport(input)
 	c.reports[c.config.NodeID], c.bootstrappedShards = own, own.BootstrappedShards
 	c.updateLiveness(elapsed)
+	c.dropObsoleteEvidence()
 
 	state := &State{Report: own, Routing: c.buildRouting(), Addresses: c.listAddresses(), Err: c.stopCause}
 	state.Placements, state.RequiredShards = c.assignReplicas(input.Replicas)
 	state.DiskState = classifyDisk(own.Server.IsDiskHung, input.DiskDelays)
 	state.ExpectedReplicaCount = max(len(state.Placements), c.getEvenShare())
 	state.RemovedAddresses = c.listRemovedAddresses()
+	state.EarlierServerIDs = c.listEarlierServerIDs()
 	c.updateSupersession(state, input.HoldsRun, elapsed)
 	return state
 }

@@ -29,9 +29,10 @@ func (c *Core) lacksReplica(id uint64, shard int) bool {
 }
 
 // ListUnmappedIDs returns the nodes that a later map may have added: those that the local map lacks, that a server's
-// command line names, and that have not answered as outsiders.
+// command line or a worker names, and that have not answered as outsiders.
 func (c *Core) ListUnmappedIDs() []uint64 {
-	var namedIDs, outsiderIDs []uint64
+	namedIDs := slices.Clone(c.evidence.serverIDs[c.clusterMap.GetClusterId()])
+	var outsiderIDs []uint64
 	for _, report := range c.reports {
 		namedIDs = append(namedIDs, report.Layout.GetNodeIds()...)
 		outsiderIDs = append(outsiderIDs, report.OutsiderIds...)

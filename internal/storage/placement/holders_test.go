@@ -64,3 +64,33 @@ func TestAReportNamesTheUnreadyReplicasAndWhyTheyWait(t *testing.T) {
 	require.Equal(t, []int32{1}, report.UnreadyShards)
 	require.Equal(t, map[int32]string{1: waiting.WaitReason}, report.WaitReasons)
 }
+
+func TestEmptyServersCreateNoClusterIfAWorkerKnowsFurtherServers(t *testing.T) {
+	for _, serverCount := range []int{3, 4} {
+		c := startCluster(t, 3, 1, 3)
+		for id := range c.nodes {
+			c.nodes[id].record = nil
+			c.startNodes(id)
+		}
+		c.groups[0], c.stored = &testGroup{}, nil
+		c.nodes[1].core.HandleEvidence(&pb.ClusterEvidence{ClusterId: 77, ServerIds: listNodeIDs(serverCount)})
+		c.advanceTime(stableUptime)
+		require.Equal(t, serverCount == 3, c.nodes[1].core.GetMap() != nil)
+	}
+}
+
+func TestAWorkersEvidenceLastsUntilTheShardHasALeader(t *testing.T) {
+	c := startCluster(t, 3, 1, 3)
+	c.startNodes(1)
+	core, commit := c.nodes[1].core, &pb.LogPosition{Term: 2, Index: 9}
+	core.HandleEvidence(&pb.ClusterEvidence{
+		ClusterId: core.GetMap().ClusterId, ServerIds: listNodeIDs(4), Commits: map[int32]*pb.LogPosition{0: commit},
+	})
+	assigned := core.Update(Input{}).Placements[0]
+	require.Contains(t, assigned.PossibleHolders, uint64(4))
+	require.Same(t, commit, assigned.WitnessedCommit)
+	c.advanceTime(time.Second)
+	assigned = c.nodes[1].state.Placements[0]
+	require.NotContains(t, assigned.PossibleHolders, uint64(4))
+	require.Nil(t, assigned.WitnessedCommit)
+}

@@ -116,7 +116,7 @@ func checkLayout(clusterMap *pb.ClusterMap, nodeID uint64, layout *pb.ClusterLay
 // node id does, so there is one such map.
 func (c *Core) tryFoundCluster() {
 	if c.clusterMap != nil || c.config.NodeID != c.layout.NodeIds[0] || c.uptime < c.config.FoundingDelay ||
-		c.config.LeftClusterID != 0 || c.config.HasReplicas {
+		c.config.LeftClusterID != 0 || c.config.HasReplicas || len(c.listEarlierServerIDs()) > 0 {
 		return
 	}
 	for _, id := range c.layout.NodeIds {

@@ -61,6 +61,7 @@ func TestHost_LostEntriesKeepReplicaFromVoting(t *testing.T) {
 				require.NoError(t, os.Rename(backup, c.nodes[2].config.Directory))
 			}
 			c.start(2, 3)
+			c.waitUntil("node 2 has a replica", func() bool { return c.nodes[2].host.GetGroup(0) != nil })
 			c.requireNoLeader(0)
 			_, isServing := c.nodes[2].host.GetGroup(0).GetStateMachine()
 			require.False(t, isServing)

@@ -75,14 +75,19 @@ type Tuning struct {
 	LogBudgetDivisor       uint64
 	TransferBytesPerSecond float64
 	// While HoldDirectory has a file hold-M-V, a shard with M members and V voters keeps its configuration.
+	// While it has a file hold-evidence, the server ignores what workers remember.
 	HoldDirectory string
 }
 
 func (tuning Tuning) isChangeHeld(memberCount, voterCount int) bool {
+	return tuning.isHeld(fmt.Sprintf("%d-%d", memberCount, voterCount))
+}
+
+func (tuning Tuning) isHeld(name string) bool {
 	if tuning.HoldDirectory == "" {
 		return false
 	}
-	_, err := os.Stat(fmt.Sprintf("%s/hold-%d-%d", tuning.HoldDirectory, memberCount, voterCount))
+	_, err := os.Stat(tuning.HoldDirectory + "/hold-" + name)
 	return err == nil
 }
 

@@ -83,11 +83,21 @@ func (r *reporter[M]) run(ctx context.Context) error {
 		r.updateSenders(ctx, senders, state.Addresses)
 		if state.Report.Map == nil && time.Since(loggedAt) > joinLogInterval {
 			loggedAt = time.Now()
-			slog.Warn("the data directory is empty; waiting for a cluster to accept this server, "+
-				"or for every server in --peers to create one", "connected_peers", state.Report.HeardNodeIds)
+			logJoinWait(state)
 		}
 	}
 	return nil
+}
+
+func logJoinWait(state *placement.State) {
+	if len(state.EarlierServerIDs) > 0 {
+		slog.Warn("the data directory is empty, but workers know a cluster with other servers; waiting for those. "+
+			"To create a new cluster instead, stop its workers and restart the empty servers",
+			"servers", state.EarlierServerIDs)
+		return
+	}
+	slog.Warn("the data directory is empty; waiting for a cluster to accept this server, "+
+		"or for every server in --peers to create one", "connected_peers", state.Report.HeardNodeIds)
 }
 
 func awaitUpdateInterval(ctx context.Context, changed <-chan struct{}) {
