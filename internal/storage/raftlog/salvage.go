@@ -140,6 +140,9 @@ func recoverState(frames []frame, maxSerial uint64) (*pb.ReplicaState, *pb.LogHi
 	last, history := known, &pb.LogHistory{}
 	for _, last = range frames {
 		isUnchanged := last.serial == known.serial+1 || last.historySerial != 0 && last.historySerial <= known.serial
+		if last.historyChecksum != 0 && known.historyChecksum != 0 {
+			isUnchanged = last.historyChecksum == known.historyChecksum // The frames may be from two logs.
+		}
 		if last.history != nil || isUnchanged {
 			known, history = last, cmp.Or(last.history, history)
 		}

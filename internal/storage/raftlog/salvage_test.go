@@ -99,6 +99,14 @@ func TestOpen_KeepsEveryPromiseOrRetiresTheRaftID(t *testing.T) {
 	require.Less(t, retiredCount, 100)
 }
 
+func TestRecoverState_JoinsNoStateWithTheHistoryOfAnotherLog(t *testing.T) {
+	state, _ := recoverState([]frame{
+		{serial: 5, historyChecksum: 1, state: &pb.ReplicaState{LastIndex: 5}, history: &pb.LogHistory{}},
+		{serial: 9, historySerial: 2, historyChecksum: 2, state: &pb.ReplicaState{LastIndex: 90}},
+	}, 9)
+	require.EqualValues(t, 5, state.LastIndex)
+}
+
 func TestVerifySegment_FindsAnyFlipInAnOpenLog(t *testing.T) {
 	for seed := range uint64(200) {
 		random, log := rand.New(rand.NewPCG(seed, 0)), openLog(t, vfs.NewMem())
