@@ -11,6 +11,9 @@ frame, the salvage fell back to an earlier one, or to an empty log.
 **Fix.** Every frame has the checksum of that history. The salvage uses it to recognize the
 [copy in the store's directory](bug-store-discarded-for-a-shorter-log.md), and keeps all intact entries.
 
+The tester's script could also destroy an entry on every disk that had it. The shard then waits, and its status says so. The script was
+rerun with the third server stopped two steps later, so that it has the entries of the first page.
+
 **Limit.** A log that has lost both that frame and the copy still ends before the frame, and retires its Raft id.
 
 **Cost.** 9 bytes in each frame.

@@ -13,6 +13,9 @@ some server's `--peers` names, until it answers without a map; `cluster recover`
 server's first 750 ms, in which running servers that it has never heard of can reach it. `cluster status` names the awaited servers and
 the remedies.
 
+**What remains.** The holders may all be stopped, and unknown to every map, command line and running worker of the others. Those then
+see exactly what they would after the loss of two disks in a cluster of three.
+
 **Rejected.** An operator's confirmation of every founding would also cover a stopped server that no map or command line names. It would
 end the documented restart on copied directories and on replaced disks, and the operator would have no more evidence than the servers.
 

@@ -11,9 +11,11 @@ snapshot was computed again with other bytes.
 candidate that lacks that entry gets no vote until every voter has answered or was removed. Some member of every intact majority has the
 entry, so a crash never waits. After a deliberate rollback, all voters answer, and the workers take the new leader's position.
 
-**What remains.** No worker may survive, or none may connect within the 1.5 s, or the rollback may lose only the last 100 ms. No rule
-can cover that. Compare a second execution, in which 1 is destroyed and 2 loses power at the instant of the snapshot. Servers 2 and 3 start
+**What remains.** No worker may survive, or none may connect within the 1.5 s, or the rollback may lose only the last 100 ms or a vote.
+Without outside evidence, no rule can cover that. Compare a second execution, in which 1 is destroyed and 2 loses power at the instant of the snapshot. Servers 2 and 3 start
 with the same bytes and receive the same messages in both. The second requires them to continue alone, so they also do in the first.
+
+The simulation's silent rollback therefore still keeps the peers reachable.
 
 **Rejected.** Waiting for the previous quorum after every unclean start breaks that second execution. Positions in the acknowledgments
 of saves would close the 100 ms, but pass through relays and miss the steps that servers save.

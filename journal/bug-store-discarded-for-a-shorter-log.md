@@ -13,6 +13,9 @@ of another term.
 the lost entries, so the store's directory has a copy of them, `HISTORY`, which also marks the store as installed. If that file is lost
 too, the replica keeps the store and blocks a founding from any shorter log, and `cluster status` says so.
 
+The new simulated fault then found three more mistakes. A replica fetched the same too old checkpoint forever if a damaged entry followed
+it. A restored segment of an earlier replica could name a missing store, or have its state joined with another log's history.
+
 **Rejected.** Only waiting leaves the operator no choice but to discard the steps. Inventing the missing terms makes lagging peers look
 diverged. A history inside the store would differ between replicas, which scrubs compare.
 
