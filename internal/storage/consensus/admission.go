@@ -54,7 +54,7 @@ func (t *sessionTable) checkRefusals(peer *peer) error {
 			"check --data-dir and --peers, or %s", foreignNodes, RebuildAdvice)
 	}
 	if (peer.admission == admissionDiverged || peer.ownAdmission == admissionDiverged) && !t.outranks(peer) {
-		return makeDivergenceError(peer)
+		return t.makeDivergenceError(peer)
 	}
 	return nil
 }
@@ -66,7 +66,13 @@ func (t *sessionTable) outranks(peer *peer) bool {
 	return isInGroup && (!peer.isVoter() || int(peer.status.EpochCount) < len(t.self.log.history.Epochs))
 }
 
-func makeDivergenceError(peer *peer) error {
+func (t *sessionTable) makeDivergenceError(peer *peer) error {
+	if int(peer.status.GetEpochCount()) > len(t.self.log.history.Epochs) {
+		return fmt.Errorf("the saved history has diverged from that of node %d, which continued from lost or "+
+			"restored disks without this server; this data directory may have the only copy of saved steps, so do not "+
+			"delete it; choose the history to keep, move away the directories that hold the other, and restart",
+			peer.nodeID)
+	}
 	return fmt.Errorf("the saved history has diverged from that of node %d, "+
 		"because a data directory was rolled back or restored; "+
 		"choose the history to keep, move away the data directories that hold the other, and restart", peer.nodeID)

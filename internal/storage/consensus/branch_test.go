@@ -51,4 +51,5 @@ func TestBranchWithUserDataIsKeptAcrossARestart(t *testing.T) {
 	group.runTicks(haltTicks / 2)
 	require.False(t, group.replicas[3].GetStatus().IsRemoved)
 	require.ErrorContains(t, group.replicas[1].haltError, "the saved history has diverged")
+	require.ErrorContains(t, group.replicas[1].haltError, "may have the only copy of saved steps")
 }

@@ -97,7 +97,7 @@ func (c *Core) handleRaftMessage(peer *peer, message *raftpb.Message) {
 	}
 	if contradictsLog(message, c.self) {
 		peer.admission = admissionDiverged
-		c.halt(makeDivergenceError(peer))
+		c.halt(c.sessions.makeDivergenceError(peer))
 		return
 	}
 	switch message.GetType() {

@@ -31,18 +31,18 @@ func (c *Core) HandleEvidence(evidence *pb.ClusterEvidence) {
 	}
 }
 
+// dropObsoleteEvidence keeps a commit until the local replica is ready, since a leader has then checked its disk.
 func (c *Core) dropObsoleteEvidence() {
 	hasAllLeaders := true
 	for shard := range c.config.ShardCount {
-		if c.getRoute(shard).HasLeader() {
+		if id := c.config.NodeID; !c.lacksReplica(id, shard) &&
+			!slices.Contains(c.getServerReport(id).UnreadyShards, int32(shard)) {
 			delete(c.evidence.commits, clusterShard{c.clusterMap.GetClusterId(), shard})
-		} else {
-			hasAllLeaders = false
 		}
+		hasAllLeaders = hasAllLeaders && c.getRoute(shard).HasLeader()
 	}
 	if hasAllLeaders {
 		clear(c.evidence.serverIDs)
-		clear(c.evidence.commits)
 	}
 }
 

@@ -89,6 +89,8 @@ func TestAWorkersEvidenceLastsUntilTheShardHasALeader(t *testing.T) {
 	assigned := core.Update(Input{}).Placements[0]
 	require.Contains(t, assigned.PossibleHolders, uint64(4))
 	require.Same(t, commit, assigned.WitnessedCommit)
+	require.NoError(t, core.HandleReport(2, c.nodes[2].state.Report))
+	require.Same(t, commit, core.Update(Input{}).Placements[0].WitnessedCommit, "a peer's route may be stale")
 	c.advanceTime(time.Second)
 	assigned = c.nodes[1].state.Placements[0]
 	require.NotContains(t, assigned.PossibleHolders, uint64(4))
