@@ -35,11 +35,15 @@ func newInputCommand() *cobra.Command {
 		if step <= run.FirstStep || step > run.Steps {
 			return newInputError("STEP must be between %d and %d, got %d", run.FirstStep+1, run.Steps, step)
 		}
-		request, err := readInput(ctx, run, command.Flags().Arg(1), step)
+		spec, err := run.GetSpec(ctx, run.RunReference)
 		if err != nil {
 			return err
 		}
-		body, err := buildRequestBody(ctx, run, request)
+		request, err := readInput(ctx, run, spec, command.Flags().Arg(1), step)
+		if err != nil {
+			return err
+		}
+		body, err := buildRequestBody(run, spec, request)
 		if err == nil {
 			_, err = protectTerminal(command.OutOrStdout()).Write(append(body, '\n'))
 		}
@@ -48,10 +52,9 @@ func newInputCommand() *cobra.Command {
 }
 
 // buildRequestBody returns what a worker sends in the first attempt at request.
-func buildRequestBody(ctx context.Context, run openRun, request *world.Request) ([]byte, error) {
-	spec, err := run.GetSpec(ctx, run.RunReference)
-	if err != nil || spec.GetModel().GetKind() != pb.ModelKind_MODEL_KIND_OPENAI {
-		return world.AppendRequest(nil, request), err
+func buildRequestBody(run openRun, spec *pb.RunSpec, request *world.Request) ([]byte, error) {
+	if spec.GetModel().GetKind() != pb.ModelKind_MODEL_KIND_OPENAI {
+		return world.AppendRequest(nil, request), nil
 	}
 	if changeStep := getLastStepOfEarlierModels(run.RunStatus); request.Step <= changeStep {
 		return nil, newInputError("the requests up to step %d may have used earlier model settings, "+

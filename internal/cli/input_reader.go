@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"outstep/internal/analysis/lockstep"
+	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
@@ -26,11 +27,9 @@ type inputReader struct {
 	effectiveRadius int64
 }
 
-func readInput(ctx context.Context, run openRun, agentID string, step world.Step) (*world.Request, error) {
-	spec, err := run.GetSpec(ctx, run.RunReference)
-	if err != nil {
-		return nil, err
-	}
+func readInput(
+	ctx context.Context, run openRun, spec *pb.RunSpec, agentID string, step world.Step,
+) (_ *world.Request, err error) {
 	reader := &inputReader{
 		run: run, rules: spec.GetRules(), stateStep: step - 1,
 		request: world.Request{Run: run.ID, Seed: spec.GetSeed(), Step: step, Params: spec.FindParams(step)},
