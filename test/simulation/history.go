@@ -272,3 +272,15 @@ func (run *shardRun) countSavedSteps() (count int64) {
 	}
 	return count
 }
+
+// countForgottenRuns counts the runs that a rolled-back shard 0 lists as staging although another shard has opened
+// them. That shard may have the only copy of saved steps, so the coordinator must not drop them.
+func (h history) countForgottenRuns() (count int) {
+	for uid, entry := range h[0].catalog {
+		hasOpened := func(shard *shardHistory) bool { return shard.runs[uid] != nil && shard.runs[uid].generation != 0 }
+		if entry.GetState() == pb.RunState_RUN_STATE_STAGING && slices.ContainsFunc(h[1:], hasOpened) {
+			count++
+		}
+	}
+	return count
+}

@@ -121,7 +121,7 @@ func runScript(seed uint64, log io.Writer, script func(*Simulation)) (result Res
 	s.waitForRecovery()
 	s.checkEqualContent()
 	for _, t := range s.towns {
-		if s.history[0].catalog[t.uid] != nil {
+		if s.history[0].catalog[t.uid].IsVisible() {
 			s.checkFinalState(t)
 		}
 	}
@@ -253,7 +253,7 @@ func (s *Simulation) findUnfinishedWork() string {
 		return "a request has no reply"
 	case !s.areRunsComplete():
 		return "a run is not complete"
-	case len(s.history[0].catalog) > len(s.operators):
+	case len(s.history[0].catalog)-s.history.countForgottenRuns() > len(s.operators):
 		return "a staged or deleted run remains"
 	case slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isDraining }):
 		return "a worker is still draining"
