@@ -18,3 +18,6 @@ records occupy their space, as they already did when the catalog was older than 
 restored has no generation, and is not protected.
 
 **Tests.** `TestAStagingRunIsDroppedOnlyIfNoShardHasOpenedIt` and `TestEveryShardHasAGenerationOfARestoredRunThatHasEnded`.
+
+**The simulation** required every staging entry to disappear, which is the deletion that this fix prevents, and 2 of about 3,000 new seeds
+failed on that. It now lets an entry remain only if its own history shows that another shard has opened the run.

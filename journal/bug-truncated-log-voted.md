@@ -26,3 +26,10 @@ An older log is trusted at its first start, as before.
 **Tests.** `TestOpen_RetiresTheRaftIDAfterAnyDamageToTheLastFrame`, the simulation's fault `damaged end of a log`, and the fault cases
 `truncated_log_without_leader`, `zeroed_log_without_leader` and `random_log_damage`. `TestSave_IsAtomicAndDurableAcrossPowerLoss`
 requires that no power loss retires a Raft id.
+
+**Measured.** `outstep bench` on an idle machine of 32 cores, alternating 68348cc5 with d62d1bc6, which has this fix and many others:
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `festival.yaml --steps 10 --time-scale 0.1` | 20.91, 20.92, 20.91 s | 20.89, 20.92, 20.94 s |
+| `quickstart.yaml --time-scale 0` | 1.03, 1.09, 1.01 s | 1.17, 1.10, 1.19 s |
