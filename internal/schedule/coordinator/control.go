@@ -3,6 +3,8 @@ package coordinator
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
 	"outstep/internal/world"
@@ -41,6 +43,8 @@ type controlState struct {
 	initialVersion uint64
 	// admittedCounts is indexed by name, so that it also orders the creation of a run after a deletion.
 	admittedCounts map[string]uint64
+	// deletedRequestIDs has, by name, the ids of the latest deleted run's requests, its deletion included.
+	deletedRequestIDs map[string][]uint64
 	// pendingControls are admitted and have no reply yet, oldest first.
 	pendingControls []*controlRequest
 }
@@ -79,10 +83,19 @@ func (core *Core) admitControl(request *controlRequest) bool {
 // every wait.
 func (core *Core) continueControl(request *controlRequest) bool {
 	entry := core.catalog.Get(request.uid)
-	if slices.Contains(entry.GetControlRequestIds(), request.condition.GetRequestId()) && entry.IsVisible() {
+	if id := request.condition.GetRequestId(); entry.IsVisible() &&
+		(slices.Contains(entry.GetControlRequestIds(), id) ||
+			slices.Contains(core.deletedRequestIDs[entry.GetName()], id)) {
 		core.endControl(request, Reply{Run: entry, Rewind: &pb.RewindResponse{}})
 	}
 	return slices.Contains(core.pendingControls, request)
+}
+
+// keepRequestIDs precedes the deletion that request asks for.
+func (core *Core) keepRequestIDs(request *controlRequest) {
+	entry := proto.CloneOf(core.catalog.Get(request.uid))
+	catalog.AddRequestID(entry, request.condition)
+	core.deletedRequestIDs[entry.GetName()] = entry.GetControlRequestIds()
 }
 
 // finishControl answers a request that is still pending. Unless reply has an error, the request has taken effect.

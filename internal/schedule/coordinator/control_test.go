@@ -161,3 +161,20 @@ func TestBudgetPauseIsDecidedAgainAfterAResubmission(t *testing.T) {
 		require.Equal(t, expected, f.entry.State)
 	}
 }
+
+func TestRepetitionAfterADeletionChangesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.entry.ControlRequestIds = []uint64{1}
+	f.startCore()
+	next := proto.CloneOf(f.entry)
+	next.Uid, next.State, next.ControlRequestIds = next.Uid+1, canceled, nil
+	f.handleEvents(StateRequested{Run: runUID, State: deleting, Condition: f.newCondition(2)})
+	require.NoError(t, f.takeReply().Err)
+	f.handleEvents(PutRequested{Entry: next, Condition: f.newCondition(1)})
+	require.ErrorContains(t, f.takeReply().Err, "deleted since")
+	f.handleEvents(PutRequested{Entry: next, Condition: f.newCondition(3)})
+	require.NoError(t, f.takeReply().Err)
+	f.handleEvents(StateRequested{Run: runUID + 1, State: deleting, Condition: f.newCondition(2)})
+	require.NoError(t, f.takeReply().Err)
+	require.NotNil(t, f.core.catalog.FindVisible("demo"))
+}

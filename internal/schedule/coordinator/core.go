@@ -93,9 +93,10 @@ func New(config Config) *Core {
 		valueBudgets: newValueBudgets(config.PathPolicy), pathPolicy: config.PathPolicy,
 		standbyStepCount: cmp.Or(config.StandbyStepCount, defaultStandbyStepCount),
 		requestState:     requestState{operations: map[OperationID]*operation{}},
-		controlState:     controlState{initialVersion: config.Seed, admittedCounts: map[string]uint64{}},
-		rosterState:      newRosterState(config.Roster),
-		sessionState:     newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
+		controlState: controlState{initialVersion: config.Seed,
+			deletedRequestIDs: map[string][]uint64{}, admittedCounts: map[string]uint64{}},
+		rosterState:  newRosterState(config.Roster),
+		sessionState: newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}
 	core.dispatcher.Executor, core.dispatcher.ReportPolicy = config.Execution.Executor, config.ReportPolicy
 	var completedUIDs []world.RunUID

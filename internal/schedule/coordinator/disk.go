@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -76,7 +77,7 @@ func (event DisksMeasured) FindStagingShortage(shard int, getStagedBytes func(sh
 				stagedBytes += getStagedBytes(other)
 			}
 		}
-		status := event.Statuses[node]
+		status := cmp.Or(event.Statuses[node], event.EarlierStatuses[node]) // An absent node must catch up later.
 		freeBytes, neededBytes := status.GetFreeDiskBytes(), getDiskReserve(status)+min(maxDiskReserve, 2*stagedBytes)
 		isMeasured := status.GetTotalDiskBytes() > 0
 		if isMeasured && freeBytes < neededBytes && (isCritical || stagedBytes > maxSmallStagingBytes) {

@@ -40,6 +40,8 @@ func TestStagingStopsWhileEveryDiskCanStillFlushIt(t *testing.T) {
 		return event.FindStagingShortage(1, func(int) uint64 { return bytesPerShard })
 	}
 	require.Empty(t, findShortage(50<<30))
+	event.EarlierStatuses = map[uint64]*pb.NodeStatus{3: small}
+	require.Contains(t, findShortage(diskBytes/5), "node 3 has 400 MiB free")
 	event.Statuses[3] = small
 	require.Empty(t, findShortage(diskBytes/8))
 	require.Contains(t, findShortage(diskBytes/5), "after receiving 160 MiB, node 3 has 400 MiB free but needs 420 MiB")

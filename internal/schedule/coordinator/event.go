@@ -110,6 +110,8 @@ type (
 
 // DisksMeasured carries the status of each node that answered.
 type DisksMeasured struct {
+	// EarlierStatuses has the latest status of each node that has ever answered.
+	EarlierStatuses map[uint64]*pb.NodeStatus
 	// QueueDelay is the time for which this event has waited behind others.
 	QueueDelay time.Duration
 	Routing    *pb.Routing

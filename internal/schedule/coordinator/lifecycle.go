@@ -184,6 +184,7 @@ func (core *Core) stopRun(request *controlRequest, state pb.RunState, onDone fun
 		case state == pb.RunState_RUN_STATE_CANCELED:
 			core.saveEnd(uid, state)
 		default:
+			core.keepRequestIDs(request)
 			core.saveEnd(uid, state)
 			core.dropRun(uid, func() { onDone(nil) })
 			return

@@ -148,6 +148,16 @@ func TestABackupHasNoCredentialsAndTheLatestSettings(t *testing.T) {
 	require.Equal(t, "2", blocks[len(blocks)-1].GetTrailer().GetRun().GetSpec().GetModel().GetVersion())
 }
 
+func TestABackupWithACredentialThatItsReleaseMissedIsRead(t *testing.T) {
+	blocks := newMemorySource().buildBlocks()
+	models := []*pb.Model{blocks[0].GetHeader().Run.Spec.Model, blocks[len(blocks)-1].GetTrailer().Run.Spec.Model}
+	for _, model := range models {
+		model.Urls = []string{"http://127.0.0.1/step?pool=a;key=secret"}
+	}
+	require.NoError(t, readBlocks(blocks))
+	require.NotContains(t, models[1].String(), "secret")
+}
+
 // buildBlocks returns the header, ids, records and trailer of the source, without any check.
 func (source *memorySource) buildBlocks() []*pb.BackupBlock {
 	var records []byte

@@ -39,6 +39,7 @@ func NewReader(readBlock func() (*pb.BackupBlock, error)) (*Reader, error) {
 	reader.Header = reader.block.GetHeader()
 	run := reader.Header.GetRun()
 	spec := run.GetSpec()
+	settings.RedactModel(spec.GetModel()) // An earlier release recognized fewer credentials.
 	if err := cmp.Or(
 		settings.ValidateRunName(run.GetName()), settings.ValidateSpec(spec),
 		settings.CheckRange("min_step", reader.Header.GetMinStep(), spec.GetFirstStep(), spec.GetSteps()),
@@ -144,6 +145,7 @@ func (reader *Reader) ReadTrailer() (*pb.BackupTrailer, error) {
 		return nil, backupfile.NewInvalidError("the records are not followed by the trailer")
 	}
 	earlier, later := reader.Header.GetRun(), trailer.GetRun()
+	settings.RedactModel(later.GetSpec().GetModel())
 	expectedSpec := proto.CloneOf(earlier.GetSpec())
 	expectedSpec.Model, expectedSpec.ParamChanges = later.GetSpec().GetModel(), later.GetSpec().GetParamChanges()
 	expectedSpec.Origin = later.GetSpec().GetOrigin()

@@ -2,10 +2,12 @@ package coordinatorserver
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
 	"outstep/internal/contexts"
+	"outstep/internal/pb"
 	"outstep/internal/schedule/coordinator"
 )
 
@@ -16,9 +18,12 @@ const (
 )
 
 func (driver *driver) monitorServers() {
+	earlierStatuses := map[uint64]*pb.NodeStatus{}
 	for isFirst := true; isFirst || contexts.Sleep(driver.ctx, statusPollInterval); isFirst = false {
 		statuses := queryAllNodes(driver, statusTimeout, driver.cluster.GetNodeStatus)
 		event := coordinator.DisksMeasured{Routing: driver.cluster.GetRouting(), Statuses: statuses}
+		maps.Copy(earlierStatuses, statuses)
+		event.EarlierStatuses = maps.Clone(earlierStatuses)
 		driver.staging.measurement.Store(new(event)) // a copy, since the loop sets QueueDelay
 		// Its read delays are those of the election, and do not indicate an overload.
 		if isFirst {
