@@ -1,4 +1,4 @@
-# Five tests failed when the machine was slow
+# Six tests failed when the machine was slow
 
 **Found.** A model tester of the test suite saw `make race` fail on unchanged code, and reproduced each failure with an injected delay.
 
@@ -14,6 +14,9 @@ simulation when a step fails.
 **A fifth.** `TestRelaysWithTLSCarryTheLargestRecordsAtTheFileLimit` timed out in 1 of 4 runs under load. Its setup waited for 5 sessions
 on every server, but the coordinator's keeps each of 90 with a probability of 4.8%, so the wait usually had to end before the workers
 moved. It now waits for all 90 sessions, with 20 on each of two servers.
+
+**A sixth.** `TestTheSlurmScriptContinuesWithinTheBudgetAfterAJobDies` failed once on a port in use. It waited only for the killed job's
+shell, and now also for its servers' ports.
 
 **Remaining.** The tests of `internal/worker` and `internal/rpc/routing` use real leases of 2 s and real probe timeouts, and can fail
 on a machine that starves them for that long.

@@ -84,6 +84,16 @@ func (site *slurmSite) printLogsAfterFailure() {
 	}
 }
 
+// waitForFreePorts follows a killed job, whose servers outlive its shell while they are in a sync.
+func (site *slurmSite) waitForFreePorts() {
+	for id := 1; id <= slurmServerCount; id++ {
+		waitUntil(site.t, "a killed server has closed its port", func() bool {
+			listener, err := listenOnPort(site.basePort + id)
+			return err == nil && listener.Close() == nil
+		})
+	}
+}
+
 func (site *slurmSite) setJobTimes(limit, remaining string) {
 	writeFile(site.t, site.submitDirectory, "job-times", "1 "+limit+" "+remaining+"\n")
 }
@@ -179,6 +189,7 @@ func TestTheSlurmScriptContinuesWithinTheBudgetAfterAJobDies(t *testing.T) {
 			model.waitForCalls(t, lostCallCount)
 			job.signalGroup(syscall.SIGKILL)
 			<-job.exited
+			site.waitForFreePorts()
 			close(release)
 
 			site.startJob(scenarioPath, "town").requireExit(1, "is reached")
