@@ -2,7 +2,7 @@
 # Runs a scenario on a cluster that lasts for one job. RUN_ID.backup carries the run to the next job.
 # See docs/operations/slurm.md.
 #SBATCH --job-name=outstep --nodes=4 --ntasks-per-node=1 --cpus-per-task=8 --mem=16G --time=24:00:00
-# The job outlives a failed node, and keeps its output if it is requeued.
+# Slurm keeps the job if any node but the first fails, and keeps its output if it is requeued.
 #SBATCH --no-kill --open-mode=append
 set -euo pipefail
 umask 077
