@@ -13,8 +13,9 @@ var (
 	// The tags of the JSON types, except for !!null, which discards the text after it.
 	allowedTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!map", "!!seq"}
 	// labelKeys take arbitrary text, as do promptKeys and jsonValueKeys. No other value can contain " #".
-	labelKeys  = []string{"agents.file", "from.edits", "model.version"}
-	promptKeys = []string{"model.openai.prompt", "model.openai.system_prompt"}
+	labelKeys         = []string{"agents.file", "from.edits", "model.version"}
+	promptKeys        = []string{"model.openai.prompt", "model.openai.system_prompt"}
+	numberSignPattern = regexp.MustCompile(`^#\d`)
 	// leadingCommentPattern matches a line in which a comment, group 2, directly follows a key, group 1, or a '-'.
 	leadingCommentPattern = regexp.MustCompile(
 		`^\s*(?:-\s+)*(?:-|("[^"]*"|'[^']*'|[^\s#"'\[{](?:[^\s:]|:\S|\s+[^\s#:])*)\s*:)\s+(#.*?)\s*$`)
@@ -111,6 +112,8 @@ func (checker ambiguityChecker) findDroppedText(key string, keyNode, node *yaml.
 				return comment, "a comment"
 			}
 		}
+	case takesText(key) && numberSignPattern.MatchString(node.LineComment): // as in "12 #4 Main Street"
+		return node.LineComment, "a comment"
 	}
 	return "", ""
 }

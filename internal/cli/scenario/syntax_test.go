@@ -130,6 +130,7 @@ func TestValueThatYAMLWouldDropWholeIsRefused(t *testing.T) {
 		"params:\n  - #election\n  - news":            `"#election" as a comment`,
 		"params:\n  - #election\n    results":         `"#election" as a comment`,
 		"params:\n  - hash tag: #election\n      day": `"#election" as a comment`,
+		"params:\n  address: 12 #4 Main":              `"#4 Main" as a comment`,
 		"  version: #482":                             `"#482" as a comment`,
 		"  version: 2 #482":                           `"#482" as a comment`,
 		"    system_prompt: # Role\n      A baker.":   `"# Role" as a comment`,

@@ -23,13 +23,15 @@ var placeholderKeyPattern = regexp.MustCompile(`^(.{0,7}|[A-Za-z][a-z]{0,14}|[0-
 var (
 	keyNamePattern = regexp.MustCompile(`(?i)(^key|^sig|authorization|(api|access|auth|secret|subscription).?key|` +
 		`token|secret|password|credentials?|signature|jwt|\bauth)$`)
+	labelNamePattern = regexp.MustCompile(`-(Id|Name)$|(Cache|Routing|Partition)-Key$`)
 	// generatedValuePattern matches what no name or phrase has: a long word, or letters that alternate with digits.
 	generatedValuePattern = regexp.MustCompile(`[A-Za-z0-9]{20}|([A-Za-z]\d.*){3}`)
 )
 
 func (credentials *credentials) addNamedSecret(name, value string) {
 	credentials.addSecrets(value)
-	isGenerated := settings.IsCredentialName(name) && generatedValuePattern.MatchString(value)
+	isGenerated := settings.IsCredentialName(name) && !labelNamePattern.MatchString(name) &&
+		generatedValuePattern.MatchString(value)
 	if (isGenerated || keyNamePattern.MatchString(name)) && !placeholderKeyPattern.MatchString(value) {
 		credentials.keys = append(credentials.keys, compileSecretPattern(value))
 	}

@@ -9,8 +9,8 @@ _decoder = msgspec.json.Decoder()
 
 
 def _convert_array(value: Any) -> Any:
-    """Return the Python value of a NumPy scalar or array."""
-    if not hasattr(value, "__array__") or not hasattr(value, "tolist"):
+    """Return the Python value of a NumPy scalar or array. A pandas Series would lose its keys."""
+    if type(value).__module__ != "numpy" or not hasattr(value, "tolist"):
         raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
     return value.tolist()
 

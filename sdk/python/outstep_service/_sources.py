@@ -3,16 +3,13 @@
 import json
 import os
 import sys
-import time
 from pathlib import Path
-
-_IMPORT_TIME = time.time()
 
 
 def _get_version(path: str) -> tuple[str, float]:
-    """A deployment can switch a symbolic link, or copy a file with its modification time."""
+    """A deployment can switch a symbolic link to a copy with the same modification time."""
     try:
-        return os.path.realpath(path), os.path.getctime(path)
+        return os.path.realpath(path), os.path.getmtime(path)
     except OSError:
         return "", 0
 
@@ -41,9 +38,9 @@ class SourceLog:
 
     def find_changed_path(self) -> str | None:
         for log_path in self._directory.glob("*.sources"):
-            for path, (real_path, change_time) in json.loads(log_path.read_text()).items():
-                # A file may also have changed between its import and its record.
-                is_recent = _IMPORT_TIME < change_time <= time.time()
-                if is_recent or _get_version(path) != (real_path, change_time):
+            for path, version in json.loads(log_path.read_text()).items():
+                # A child may have generated a module in a temporary directory of its own.
+                is_temporary = log_path.stem != str(os.getpid()) and not os.path.exists(path)
+                if not is_temporary and _get_version(path) != tuple(version):
                     return str(path)
         return None

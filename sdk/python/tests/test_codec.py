@@ -65,3 +65,6 @@ def test_numpy_values_are_encoded_as_python_values() -> None:
     assert encode_json(values) == b"[3,true,0.5,[0,1]]"
     with pytest.raises(ValueError, match="Out of range"):
         encode_json(numpy.float32("nan"))
+    series = type("Series", (), {"__array__": None, "tolist": lambda self: []})()
+    with pytest.raises(TypeError, match="Series"):
+        encode_json(series)

@@ -41,7 +41,7 @@ var (
 	draftPhrasePattern = regexp.MustCompile(
 		`(?i)\b(?:drafts?|examples?|for instance|e\.g|tentative(?:ly)?|preliminary|first (?:attempt|idea|try))\b` +
 			`[^\n]*[:：]\PL*\z`)
-	finalPattern = regexp.MustCompile(`(?i)\bfinal`)
+	finalPattern = regexp.MustCompile(`(?i)\bfinal (?:action|answer|reply|response|version|json)\PL*\z`)
 	// withdrawalPattern matches a line that takes back what precedes it.
 	withdrawalPattern = regexp.MustCompile(
 		`(?im)^\PL*(?:(?:(?:but )?wait|no|hmm+)\s*[,.!…—]|actually\b|on second thought|` +

@@ -96,6 +96,7 @@ func TestReply_DraftInSeveralWordsOrWithdrawnIsRefused(t *testing.T) {
 	for prose, isAccepted := range map[[2]string]bool{
 		{"First draft:\n", ""}: false, {"**Draft reply:** ", ""}: false, {"I could greet. For example:\n", ""}: false,
 		{"", "\nWait, that is rude."}: false, {"", "\nActually I stay silent."}: false,
+		{"Draft (not final):\n", ""}:              false,
 		{"After a draft, my final action:\n", ""}: true, {"My action:\n", "\nNo one is near."}: true,
 	} {
 		_, err := parseReply(prose[0]+`{"say":"hi"}`+prose[1], format)
