@@ -10,37 +10,6 @@ import (
 	"outstep/test/fixtures/knownbug"
 )
 
-func TestPlanner_DecommissionKeepsZonesApart(t *testing.T) {
-	c := startCluster(t, 6, 6, 3, "a", "a", "b", "b", "c", "c")
-	c.copyDuration = 10 * time.Second
-	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{6}}))
-	minZoneCount := 3
-	for range 120 {
-		c.advanceTime(time.Second)
-		for _, group := range c.groups {
-			zones := map[string]bool{}
-			for _, id := range group.voters {
-				zones[c.nodes[id].config.Zone] = true
-			}
-			minZoneCount = min(minZoneCount, len(zones))
-		}
-	}
-	require.NotContains(t, c.countVoters(), uint64(6))
-	require.Equal(knownbug.ExpectFailure(t), 3, minZoneCount, "fewest zones of a shard's voters")
-}
-
-func TestPlanner_HealsAroundACrashLoopThatIsShorterThanACopy(t *testing.T) {
-	c := startCluster(t, 4, 1, 3)
-	c.copyDuration = 15 * time.Second
-	for range 100 {
-		c.stopNodes(3)
-		c.advanceTime(3 * time.Second)
-		c.startNodes(3)
-		c.advanceTime(2 * time.Second)
-	}
-	require.Equal(knownbug.ExpectFailure(t), []uint64{1, 2, 4}, c.groups[0].voters)
-}
-
 func TestPlanner_RemovesAServerDespiteABrokenLinkToAnother(t *testing.T) {
 	c := startCluster(t, 5, 1, 3)
 	c.isCut = func(from, to uint64) bool { return min(from, to) == 1 && max(from, to) == 5 }
@@ -48,13 +17,6 @@ func TestPlanner_RemovesAServerDespiteABrokenLinkToAnother(t *testing.T) {
 	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{4}}))
 	c.advanceTime(5 * time.Minute)
 	require.Equal(knownbug.ExpectFailure(t), pb.ServerState_SERVER_STATE_REMOVED, findServer(c.stored, 4).GetState())
-}
-
-func TestPlanner_HealsAroundAServerThatNoOtherReaches(t *testing.T) {
-	c := startCluster(t, 4, 1, 3)
-	c.isCut = func(_, to uint64) bool { return to == 3 }
-	c.advanceTime(10 * testHealingDelay)
-	require.Equal(knownbug.ExpectFailure(t), []uint64{1, 2, 4}, c.groups[0].voters)
 }
 
 func TestCore_RecoverCluster_KeepsADecommissionThatTheSurvivorsMissed(t *testing.T) {

@@ -13,10 +13,13 @@ const stableUptime = 5 * time.Second
 
 // liveness is tracked by every server, so that a new leader of shard 0 need not start counting again.
 type liveness struct {
-	// isUp holds if this server hears the other, or hears a third that does, and the other's disk does not hang.
+	// isUp holds if this server hears the other, or hears a third that does, and the other is reachable and its disk
+	// does not hang.
 	isUp bool
 	// downtime excludes the time in which shard 0 cannot commit, since this server may then be the one that is cut off.
 	uptime, downtime time.Duration
+	// failureCount is the number of times that the server has gone down since it was last up for stableUptime.
+	failureCount int
 }
 
 func (c *Core) updateLiveness(elapsed time.Duration) {
@@ -35,11 +38,13 @@ func (c *Core) updateLiveness(elapsed time.Duration) {
 			entry.downtime += elapsed
 		}
 		if entry.uptime >= stableUptime {
-			entry.downtime = 0
+			entry.downtime, entry.failureCount = 0, 0
 		}
-		entry.isUp = isHeard[server.Id] && !c.hasHungDisk(server.Id)
-		if !entry.isUp {
+		wasUp := entry.isUp
+		entry.isUp = isHeard[server.Id] && !c.hasHungDisk(server.Id) && !c.isUnreachable(server.Id)
+		if wasUp && !entry.isUp {
 			entry.uptime = 0
+			entry.failureCount++
 		}
 		updated[server.Id] = entry
 	}
@@ -58,6 +63,14 @@ func (c *Core) canCommitMap() bool {
 }
 
 func (c *Core) isUp(id uint64) bool { return c.liveness[id].isUp }
+
+// isUnreachable reports whether a peer sends reports but receives none, as with a wrong address or certificate.
+func (c *Core) isUnreachable(id uint64) bool {
+	return id != c.config.NodeID && c.reports[id] != nil && len(c.reports[id].HeardNodeIds) == 0
+}
+
+// isCrashLooping reports whether a server has failed again soon after a return, and has not been stable since.
+func (c *Core) isCrashLooping(id uint64) bool { return c.liveness[id].failureCount > 1 }
 
 // hasFailed reports whether a server has been down for long enough to rebuild its replicas, or was declared lost.
 func (c *Core) hasFailed(id uint64) bool {

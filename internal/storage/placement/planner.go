@@ -136,7 +136,7 @@ func (p *planner) cancelHealing(index int) {
 		replacements := p.selectNodes(index, func(index int, id uint64) bool {
 			return isJoining(shard, id) && !p.isRunningVoter(index, id)
 		})
-		if p.isRunningVoter(index, id) && isActive(findServer(p.next, id)) {
+		if p.isRunningVoter(index, id) && isActive(findServer(p.next, id)) && !p.core.isCrashLooping(id) {
 			p.tryMove(index, replacements, []uint64{id})
 		}
 	}
@@ -146,7 +146,7 @@ func (p *planner) cancelHealing(index int) {
 func (p *planner) healShard(index int) {
 	shard := p.next.Shards[index]
 	for _, id := range shard.NodeIds {
-		if p.core.hasFailed(id) && p.tryMove(index, []uint64{id}, p.listTargets(index)) &&
+		if p.core.hasFailed(id) && p.tryBestTarget(index, []uint64{id}) &&
 			slices.Contains(shard.PreviousNodeIds, id) {
 			shard.FailedNodeIds = sortUnion(shard.FailedNodeIds, []uint64{id})
 		}
@@ -169,7 +169,7 @@ func (p *planner) retainVoters(index int) {
 func (p *planner) resizeShard(index int) {
 	shard, none := p.next.Shards[index], []uint64{0}
 	for range int(p.next.ReplicaCount) - len(shard.NodeIds) {
-		p.tryMove(index, none, p.listTargets(index))
+		p.tryBestTarget(index, none)
 	}
 	for range len(shard.NodeIds) - int(p.next.ReplicaCount) {
 		sources := p.selectSources(index, p.isLeaving)
@@ -189,7 +189,7 @@ func (p *planner) drainShard(index int) {
 		return p.isLeaving(index, id) && (!isMoving(shard) || isJoining(shard, id))
 	})
 	if len(sources) > 0 {
-		p.tryMove(index, sources, p.listTargets(index))
+		p.tryBestTarget(index, sources)
 	}
 }
 
@@ -222,8 +222,12 @@ func (p *planner) chooseBalancingMove(index int) move {
 	if index != 0 {
 		sources = append(sources, p.next.Shards[index].NodeIds...) // The followers come first, and so win ties.
 	}
-	best, _ := p.chooseMove(index, sources, p.listTargets(index))
+	best, _ := p.chooseMove(index, sources, p.listAvailableTargets(index, sources))
 	return best
+}
+
+func (p *planner) tryBestTarget(index int, sources []uint64) bool {
+	return p.tryMove(index, sources, p.listAvailableTargets(index, sources))
 }
 
 // tryMove starts the cheapest move from one of sources to one of targets, and reports whether there is one.

@@ -16,7 +16,21 @@ const (
 	maxDiskReserve = 2 << 30
 )
 
-// listTargets returns the nodes that can take a replica of the shard now. A node that still votes in it needs no copy.
+// listAvailableTargets returns the targets to which a move from one of sources can start now. There are none while a
+// target in a better zone is only busy.
+func (p *planner) listAvailableTargets(index int, sources []uint64) []uint64 {
+	targets := p.listTargets(index)
+	best, _ := p.chooseMove(index, sources, targets)
+	targets = slices.DeleteFunc(targets, func(id uint64) bool {
+		return len(p.incoming[id]) >= maxIncomingCount && !p.isRunningVoter(index, id)
+	})
+	if available, _ := p.chooseMove(index, sources, targets); available.zoneCost > best.zoneCost {
+		return nil
+	}
+	return targets
+}
+
+// listTargets returns the nodes that can take a replica of the shard. A node that still votes in it needs no copy.
 func (p *planner) listTargets(index int) (targets []uint64) {
 	for _, server := range p.next.Servers {
 		switch {
@@ -32,9 +46,8 @@ func (p *planner) listTargets(index int) (targets []uint64) {
 
 func (p *planner) canReceive(index int, id uint64) bool {
 	report := p.core.reports[id]
-	return report.GetMap() != nil && p.core.isUp(id) &&
-		slices.Contains(report.HeardNodeIds, p.core.getRoute(index).Leader) &&
-		len(p.incoming[id]) < maxIncomingCount && p.checkCapacity(index, id) == nil
+	return report.GetMap() != nil && p.core.isUp(id) && !p.core.isCrashLooping(id) &&
+		slices.Contains(report.HeardNodeIds, p.core.getRoute(index).Leader) && p.checkCapacity(index, id) == nil
 }
 
 // checkCapacity names what the node lacks for a replica of the shard.

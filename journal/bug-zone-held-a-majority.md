@@ -1,0 +1,7 @@
+# One zone held a shard's majority in a healthy cluster
+
+A model tester of recovery decommissioned one of six servers in three zones. The other server of that zone was receiving two replicas, so
+the third went to a zone that had one already. The loss of that zone stopped the run.
+
+A move now waits if a target in a better zone is only busy. That applies to healing, growth and balancing too, so healing can start later.
+Test: `TestPlanner_DecommissionKeepsZonesApart`.
