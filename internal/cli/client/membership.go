@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -22,18 +23,21 @@ func (client *Client) GetClusterHealth(ctx context.Context) (*api.ClusterHealth,
 	if err != nil || first.Status != api.HealthUnavailable {
 		return first, err
 	}
+	return slices.MaxFunc(append(client.fetchHealthViews(ctx), first), func(a, b *api.ClusterHealth) int {
+		return cmp.Or(a.ToleratedFailures-b.ToleratedFailures, cmp.Compare(a.MapVersion, b.MapVersion))
+	}), nil
+}
+
+// fetchHealthViews returns the view of every server that answers.
+func (client *Client) fetchHealthViews(ctx context.Context) []*api.ClusterHealth {
 	servers := client.getServers()
 	views := make([]*api.ClusterHealth, len(servers))
 	var requests sync.WaitGroup
 	for index, server := range servers {
-		requests.Go(func() {
-			views[index] = cmp.Or(fetchOnce[api.ClusterHealth](ctx, client, server, healthPath), first)
-		})
+		requests.Go(func() { views[index] = fetchOnce[api.ClusterHealth](ctx, client, server, healthPath) })
 	}
 	requests.Wait()
-	return slices.MaxFunc(views, func(a, b *api.ClusterHealth) int {
-		return cmp.Or(a.ToleratedFailures-b.ToleratedFailures, cmp.Compare(a.MapVersion, b.MapVersion))
-	}), nil
+	return slices.DeleteFunc(views, func(view *api.ClusterHealth) bool { return view == nil })
 }
 
 // ChangeMembership returns once the change is saved. Replicas move afterwards.
@@ -43,8 +47,44 @@ func (client *Client) ChangeMembership(
 	return postJSON[api.MembershipResult](ctx, client, "/v1/cluster/membership", change)
 }
 
-// RecoverCluster removes lost servers without a quorum, or with dryRun only describes that.
+// RecoverCluster removes lost servers without a quorum, or with dryRun only describes that. It is refused if this
+// client reaches a server that the recovery would leave out, which a partition can hide from the other servers.
 func (client *Client) RecoverCluster(ctx context.Context, lostIDs []uint64, dryRun bool) (*api.Recovery, error) {
+	recovery, err := client.requestRecovery(ctx, lostIDs, true)
+	if err != nil || len(recovery.Shards) == 0 {
+		return recovery, err
+	}
+	if err := client.checkExcludedServers(ctx, lostIDs); err != nil {
+		return nil, err
+	}
+	if dryRun {
+		return recovery, nil
+	}
+	return client.requestRecovery(ctx, lostIDs, false)
+}
+
+// checkExcludedServers asks every known address, and refuses if a lost server answers, or one that the map lacks.
+func (client *Client) checkExcludedServers(ctx context.Context, lostIDs []uint64) error {
+	view, err := requestJSON[api.ClusterHealth](ctx, client, request{path: healthPath})
+	if err != nil {
+		return err
+	}
+	states := map[uint64]string{}
+	for _, server := range view.Servers {
+		states[server.ID] = server.State
+	}
+	for _, other := range client.fetchHealthViews(ctx) {
+		state := states[other.ServerID]
+		if state == "" || state != api.ServerRemoved && slices.Contains(lostIDs, other.ServerID) {
+			return &api.Error{Code: api.CodeInvalidArgument, Message: fmt.Sprintf(
+				"server %d is up and may hold later steps, but server %d does not hear it; "+
+					"repair the network between them", other.ServerID, view.ServerID)}
+		}
+	}
+	return nil
+}
+
+func (client *Client) requestRecovery(ctx context.Context, lostIDs []uint64, dryRun bool) (*api.Recovery, error) {
 	body := api.RecoveryRequest{LostIDs: lostIDs, DryRun: &dryRun}
 	return postJSON[api.Recovery](ctx, client, "/v1/cluster/recover", body)
 }

@@ -195,7 +195,9 @@ func (c *Core) listAddresses() map[uint64]string {
 	}
 	addresses := map[uint64]string{}
 	for _, server := range listMembers(c.clusterMap) {
-		addresses[server.Id] = cmp.Or(c.config.Addresses[server.Id], server.Address)
+		if !c.mayBelongToOriginal(server.Id) {
+			addresses[server.Id] = cmp.Or(c.config.Addresses[server.Id], server.Address)
+		}
 	}
 	return addresses
 }

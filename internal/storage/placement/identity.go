@@ -133,14 +133,11 @@ func (c *Core) HandleRemovalNotice(senderID uint64, report *pb.NodeReport) {
 	}
 }
 
-// listRemovedAddresses returns nil except on the running member with the lowest id, so that one server sends notices.
+// listRemovedAddresses returns the targets of removal notices. Every member sends them, since any link may be broken.
 func (c *Core) listRemovedAddresses() map[uint64]string {
-	if heardIDs := c.reports[c.config.NodeID].HeardNodeIds; len(heardIDs) > 0 && heardIDs[0] < c.config.NodeID {
-		return nil
-	}
 	addresses := map[uint64]string{}
 	for _, server := range c.clusterMap.GetServers() {
-		if isRemoved(server) && server.ReportedAddress != "" {
+		if isRemoved(server) && server.ReportedAddress != "" && !c.mayBelongToOriginal(server.Id) {
 			addresses[server.Id] = cmp.Or(c.config.Addresses[server.Id], server.Address)
 		}
 	}

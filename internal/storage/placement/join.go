@@ -18,7 +18,8 @@ var (
 )
 
 func newRemovalError(id uint64) error {
-	return fmt.Errorf("node %d %w; to use its machine again, add it under a new id with an empty data directory",
+	return fmt.Errorf("node %d %w; to use its machine again, add it under a new id with an empty data directory. "+
+		"After `cluster recover`, keep the old directory, which may hold steps that no other server has",
 		id, ErrRemoved)
 }
 

@@ -30,7 +30,11 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 		if index, exists := slices.BinarySearchFunc(next.Servers, id, compareServerID); !exists {
 			next.Servers = slices.Insert(next.Servers, index, &pb.Server{Id: id, Address: c.config.Addresses[id]})
 		}
-		findServer(next, id).State = pb.ServerState_SERVER_STATE_REMOVED
+		server := findServer(next, id)
+		server.State = pb.ServerState_SERVER_STATE_REMOVED
+		if c.mayBelongToOriginal(id) {
+			server.ReportedAddress = "" // It gets no removal notice.
+		}
 	}
 	b := newBalancer(next)
 	for index, shard := range next.Shards {
@@ -68,10 +72,16 @@ func (c *Core) checkLostServers(lostIDs []uint64) error {
 		switch isLost := slices.Contains(lostIDs, server.Id); {
 		case isLost && !IsDiskResponsive(c.getServerReport(server.Id)):
 			return fmt.Errorf("node %d still runs, although its disk does not respond; stop it first", server.Id)
-		case isLost && c.isUp(server.Id):
+		case isLost && (c.isUp(server.Id) || c.reports[server.Id] != nil):
 			return fmt.Errorf("node %d is up, so it is not lost", server.Id)
 		case !isLost && !c.isUp(server.Id):
 			return fmt.Errorf("node %d is down; start it, or name it as lost too", server.Id)
+		}
+	}
+	for _, id := range c.ListUnmappedIDs() {
+		if !slices.Contains(lostIDs, id) {
+			return fmt.Errorf("node %d is in a server's --peers and may hold later steps, but it is down; "+
+				"start it, or name it as lost too", id)
 		}
 	}
 	return nil

@@ -1,0 +1,25 @@
+package placement
+
+// Copies of a cluster's data directories have its id and its map. Their servers must not contact the original's, which
+// would take their reports and their recoveries for its own.
+
+// isRelocated reports whether --peers names several members, and each at an address that the map does not know. The
+// other addresses in the map may then lead to the cluster from which these servers were copied.
+func (c *Core) isRelocated() bool {
+	movedCount := 0
+	for _, server := range listMembers(c.clusterMap) {
+		switch address := c.config.Addresses[server.Id]; {
+		case address == "" || server.ReportedAddress == "":
+		case address == server.Address || address == server.ReportedAddress:
+			return false
+		default:
+			movedCount++
+		}
+	}
+	return movedCount > 1
+}
+
+// mayBelongToOriginal reports whether nothing but a possibly copied map links this server to the node.
+func (c *Core) mayBelongToOriginal(id uint64) bool {
+	return c.config.Addresses[id] == "" && c.reports[id] == nil && c.isRelocated()
+}

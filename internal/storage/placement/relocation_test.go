@@ -1,0 +1,37 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+func TestACopyContactsNoServerOfTheOriginal(t *testing.T) {
+	c := startCluster(t, 5, 1, 5)
+	addresses := map[uint64]string{1: "copy-1:7000", 2: "copy-2:7000"}
+	c.stopNodes(1, 2, 3, 4, 5)
+	c.nodes[1].config.Addresses, c.nodes[2].config.Addresses = addresses, addresses
+	c.startNodes(1, 2)
+	c.advanceTime(stableUptime)
+	require.Equal(t, addresses, c.nodes[1].state.Addresses)
+
+	_, err := c.nodes[1].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{3, 4, 5}})
+	require.NoError(t, err)
+	c.groups[0].voters = []uint64{1, 2}
+	c.advanceTime(stableUptime)
+	require.Equal(t, addresses[1], findServer(c.stored, 1).Address)
+	for id := range addresses {
+		require.Equal(t, addresses, c.nodes[id].state.Addresses)
+		require.Empty(t, c.nodes[id].state.RemovedAddresses)
+	}
+}
+
+func TestAMovedServerContactsTheMembersThatItsPeersOmit(t *testing.T) {
+	c := startCluster(t, 4, 1, 3)
+	c.nodes[1].config.Addresses = listAddresses(2, 3)
+	c.nodes[1].config.Addresses[1] = "moved:7000"
+	c.startNodes(1)
+	require.Contains(t, c.nodes[1].state.Addresses, uint64(4))
+}

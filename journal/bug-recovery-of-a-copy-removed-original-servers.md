@@ -1,0 +1,12 @@
+# `cluster recover` on a copy of a cluster removed servers from the original
+
+A model tester of recovery copied three of five directories to new addresses, and recovered the copy without the other two. The copy had
+the cluster's id and dialed the map's addresses, so the original's two servers adopted its map and exited for good.
+
+A server whose `--peers` has every member that it names at a new address now dials no address that only the map has, unless that server
+contacts it. A recovery in that state also marks those servers as getting no removal notice. A new cluster id for a copy was rejected without
+a trial: a move of all servers looks the same, and their workers would refuse it.
+
+Cost: servers that move together, and name only each other, wait until another member is given a new address. A copy whose `--peers` names
+a server of the original still reaches it. Tests: `TestACopyContactsNoServerOfTheOriginal`, and for the converse
+`TestAMovedServerContactsTheMembersThatItsPeersOmit`.
