@@ -23,7 +23,7 @@ func TestStatusReportsAZoneThatHoldsAMajority(t *testing.T) {
 		result = c.tryCommand("cluster", "status")
 		return result.exitCode == 0 && !strings.Contains(result.stdout+result.stderr, "zone a")
 	})
-	require.False(knownbug.ExpectFailure(t), isSilent, result.stdout)
+	require.False(t, isSilent, result.stdout)
 }
 
 func TestRunAdvancesWhileTheMajoritiesOfTwoShardsArePartitioned(t *testing.T) {

@@ -64,6 +64,7 @@ func AssessCluster(view *pb.ClusterHealth, table *pb.Routing, scrubs ScrubStates
 	for tolerance := health.ToleratedFailures; tolerance < fullTolerance; tolerance++ {
 		addShardProblem(health, tolerance)
 	}
+	addZoneProblems(health)
 	if health.ToleratedFailures < 0 {
 		health.Status = api.HealthUnavailable
 	}
