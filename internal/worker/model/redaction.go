@@ -24,6 +24,8 @@ var (
 	keyNamePattern = regexp.MustCompile(`(?i)(^key|^sig|authorization|(api|access|auth|secret|subscription).?key|` +
 		`token|secret|password|credentials?|signature|jwt|\bauth)$`)
 	labelNamePattern = regexp.MustCompile(`-(Id|Name)$|(Cache|Routing|Partition)-Key$`)
+	// markupPattern matches a token of a chat template, such as <|im_end|>.
+	markupPattern = regexp.MustCompile(`^(<.*>|\[.*\])$`)
 	// generatedValuePattern matches what no name or phrase has: a long word, or letters that alternate with digits.
 	generatedValuePattern = regexp.MustCompile(`[A-Za-z0-9]{20}|([A-Za-z]\d.*){3}`)
 )
@@ -32,7 +34,8 @@ func (credentials *credentials) addNamedSecret(name, value string) {
 	credentials.addSecrets(value)
 	isGenerated := settings.IsCredentialName(name) && !labelNamePattern.MatchString(name) &&
 		generatedValuePattern.MatchString(value)
-	if (isGenerated || keyNamePattern.MatchString(name)) && !placeholderKeyPattern.MatchString(value) {
+	if (isGenerated || keyNamePattern.MatchString(name)) && !placeholderKeyPattern.MatchString(value) &&
+		!markupPattern.MatchString(value) {
 		credentials.keys = append(credentials.keys, compileSecretPattern(value))
 	}
 }

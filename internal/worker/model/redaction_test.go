@@ -11,12 +11,12 @@ import (
 )
 
 func TestRedaction_KeepsTheValueOfAHeaderThatIsNoKey(t *testing.T) {
-	const speech = "Welcome to the Stoke-on-Trent-festival-2030, Mr McAllister, in sim2-town3-v1."
+	const speech = "Welcome to the Stoke-on-Trent-festival-2030, Mr McAllister, in sim2-town3-v1. [/INST_END]"
 	spec, _ := startCompletionService(t, `{"say":"`+speech+`"}`)
 	for _, header := range []string{
 		"X-Session-Name: Stoke-on-Trent-festival-2030", "X-Author: McAllister", "X-Cache-Key: Stoke-on-Trent",
 		"X-Passenger: Mr McAllister", "Cookie: town=Stoke-on-Trent; session=McAllister",
-		"X-Session-Id: sim2-town3-v1",
+		"X-Session-Id: sim2-town3-v1", "X-Stop-Token: [/INST_END]",
 	} {
 		caller := newTestCaller(t, spec, environment{urlVariable: spec.Model.Urls[0], headersVariable: header})
 		result, err := caller.Call(t.Context(), newTestAttempt())

@@ -6,12 +6,12 @@ import sys
 from pathlib import Path
 
 
-def _get_version(path: str) -> tuple[str, float]:
+def _get_version(path: str) -> tuple[str, float, int]:
     """A deployment can switch a symbolic link to a copy with the same modification time."""
     try:
-        return os.path.realpath(path), os.path.getmtime(path)
+        return os.path.realpath(path), os.path.getmtime(path), os.path.getsize(path)
     except OSError:
-        return "", 0
+        return "", 0, 0
 
 
 class SourceLog:
@@ -19,7 +19,7 @@ class SourceLog:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self._versions: dict[str, tuple[str, float]] = {}
+        self._versions: dict[str, tuple[str, float, int]] = {}
         self._module_count = 0
 
     def record_modules(self) -> None:

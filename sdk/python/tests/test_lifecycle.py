@@ -136,10 +136,12 @@ def test_child_is_not_replaced_after_a_change_of_a_module_that_a_step_imports(
     source = "step = lambda request: os._exit(9) if request else __import__('helper').RESPONSE"
     service = start_service(source, "--processes=2")
     (service.directory / "helper.py").write_text("RESPONSE = {}")
+    os.utime(service.directory / "helper.py", (0, 0))
     assert service.call_step() == (200, b"{}")
     log_paths = functools.partial(service.directory.glob, "outstep-*/*.sources")
     wait_until(lambda: any("/helper.py" in path.read_text() for path in log_paths()))
     (service.directory / "helper.py").write_text("RESPONSE = {'output': 2}")
+    os.utime(service.directory / "helper.py", (0, 0))
     with pytest.raises(ConnectionError):
         service.call_step({"crash": True})
     wait_until(lambda: "helper.py' has changed" in service.read_log())
