@@ -70,3 +70,22 @@ func TestWaitingReadsDoNotEachHoldTheRunsSettings(t *testing.T) {
 	pollUntil(10*time.Second, func() bool { return server.GetPeakResidentMiB() > limitMiB })
 	require.LessOrEqual(knownbug.ExpectFailure(t), server.GetPeakResidentMiB(), limitMiB, "peak memory in MiB")
 }
+
+func TestRepeatedHTTPResumeKeepsThePauseStep(t *testing.T) {
+	c := startServers(t, cluster.Config{})
+	c.submitRun("town", buildScenario(buildAgents(1, nil), 6, startModel(t, respondRandomly).buildHTTPSettings(nil)))
+	c.runCommand("pause", "town")
+	c.runCommand("pause", "town", "--at-step", "3")
+	c.StartWorkers(1)
+	var status runStatus
+	for range 2 {
+		c.WaitUntil("the resume is answered", func() bool {
+			response, err := http.Post("http://"+c.Servers[0].GetAddress()+"/v1/runs/town/resume", "", nil)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			return response.StatusCode != http.StatusServiceUnavailable
+		})
+		status = c.waitForStop("town")
+	}
+	require.Equal(knownbug.ExpectFailure(t), 3, status.MinStep)
+}

@@ -3,13 +3,13 @@
 package knownbugs
 
 import (
-	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
+	"outstep/test/fixtures/knownbug"
 )
 
 const secret = "sk-test-0a1b2c3d4e5f60718293"
@@ -51,17 +51,25 @@ func TestEchoedCredentialIsRedacted(t *testing.T) {
 	}
 }
 
+// submitModelURL returns the stored spec of a run with this model.url, or "" if the run is refused.
+func submitModelURL(t *testing.T, url string) string {
+	c := startServers(t, cluster.Config{})
+	scenario := buildScenario(buildAgents(1, nil), 1, object{"kind": "http", "url": url})
+	if c.tryCommand("submit", c.writeScenario("town", scenario)).exitCode == exitBadInput {
+		return ""
+	}
+	return c.waitForBody(c.Servers[0], "/v1/runs/town/spec")
+}
+
 func TestKeyInAModelURLIsNotStored(t *testing.T) {
 	for name, suffix := range map[string]string{"Fragment": "#key=", "Semicolon": "?model=a;key="} {
 		t.Run(name, func(t *testing.T) {
-			c := startServers(t, cluster.Config{})
-			settings := object{"kind": "http", "url": cluster.ModelURL + suffix + secret}
-			c.tryCommand("submit", c.writeScenario("town", buildScenario(buildAgents(1, nil), 1, settings)))
-			var spec string
-			if pollStatusCode(c.Servers[0], "/v1/runs/town/spec") != http.StatusNotFound {
-				spec = c.waitForBody(c.Servers[0], "/v1/runs/town/spec")
-			}
-			require.NotContains(t, spec, secret)
+			require.NotContains(t, submitModelURL(t, cluster.ModelURL+suffix+secret), secret)
 		})
 	}
+}
+
+func TestKeyInThePathOfAModelURLIsNotStored(t *testing.T) {
+	spec := submitModelURL(t, cluster.ModelURL+"/"+secret)
+	require.NotContains(knownbug.ExpectFailure(t), spec, secret)
 }

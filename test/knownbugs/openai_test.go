@@ -83,12 +83,14 @@ func TestAgentWalksInAStraightLine(t *testing.T) {
 	require.InDelta(t, last.X/2, last.Y, 3, "y at x=%d", last.X)
 }
 
-func TestObjectUnderADraftLabelIsNotSaved(t *testing.T) {
-	c := startCluster(t)
-	model := startModel(t, func(*modelCall) any { return buildCompletion("First draft:\n" + `{"say":"Hello."}`) })
+func (c *testCluster) runWithLabeledReply(label string) runStatus {
+	model := startModel(c.t, func(*modelCall) any { return buildCompletion(label + "\n" + `{"say":"Hello."}`) })
 	settings := model.buildOpenAISettings(object{"structured_output": false})
-	status := c.runUntilStop("town", buildScenario(buildAgents(1, nil), 1, settings))
-	require.Zero(t, status.SavedSteps, "saved drafts")
+	return c.runUntilStop("town", buildScenario(buildAgents(1, nil), 1, settings))
+}
+
+func TestObjectUnderADraftLabelIsNotSaved(t *testing.T) {
+	require.Zero(t, startCluster(t).runWithLabeledReply("First draft:").SavedSteps, "saved drafts")
 }
 
 func TestInitialMemoriesAreNotDroppedSilently(t *testing.T) {
@@ -154,4 +156,9 @@ func TestTemplateSendsNoFalsePrompt(t *testing.T) {
 			require.NotEqual(t, testCase.falsePrompt, prompt.Load())
 		})
 	}
+}
+
+func TestDraftLabelInAnotherLanguageIsRecognized(t *testing.T) {
+	status := startCluster(t).runWithLabeledReply("Erster Entwurf:")
+	require.Zero(knownbug.ExpectFailure(t), status.SavedSteps, "saved drafts")
 }

@@ -32,19 +32,24 @@ func TestExactBudgetCountsFasterCallsThatReportNoUsage(t *testing.T) {
 	require.LessOrEqual(t, callCount, affordableCount, "paid calls")
 }
 
-func TestCheapCallsAdmitNoWindowOfExpensiveOnes(t *testing.T) {
+// countExcessCallsAfterCostJump returns the number of expensive calls by which a run exceeds its budget for name.
+func countExcessCallsAfterCostJump(t *testing.T, name string) float64 {
 	const budget, cheapCount, highCost = 100_000.0, 25_000, 1000.0
 	fixture, spent := newFixture(t, 256), 0.0
-	fixture.addIsolatedAgents(256, &pb.Model{Budget: usageMap{"tokens": budget}})
+	fixture.addIsolatedAgents(256, &pb.Model{Budget: usageMap{name: budget}})
 	fixture.answerUntilPaused(func(start Start) {
 		cost := highCost
 		if spent < cheapCount {
 			cost = 1
 		}
 		spent += cost
-		fixture.saveStepsWithUsage(usageMap{"tokens": cost}, start)
+		fixture.saveStepsWithUsage(usageMap{name: cost}, start)
 	})
-	require.LessOrEqual(t, spent, budget+minTrialCalls*highCost, "spent tokens")
+	return (spent - budget) / highCost
+}
+
+func TestCheapCallsAdmitNoWindowOfExpensiveOnes(t *testing.T) {
+	require.LessOrEqual(t, countExcessCallsAfterCostJump(t, "tokens"), float64(minTrialCalls))
 }
 
 func TestTheUsageOfAHedgeThatIsNotSavedIsCounted(t *testing.T) {
@@ -246,4 +251,8 @@ func TestAWaitingTaskIsNoEvidenceOfAHang(t *testing.T) {
 	}
 	service.serveCalls(30 * time.Second)
 	require.Zero(t, service.counts[pb.Outcome_OUTCOME_CANCELED], "canceled calls")
+}
+
+func TestACostJumpKeepsABudgetThatIsNotInTokens(t *testing.T) {
+	require.LessOrEqual(knownbug.ExpectFailure(t), countExcessCallsAfterCostJump(t, "credits"), float64(minTrialCalls))
 }

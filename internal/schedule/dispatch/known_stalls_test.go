@@ -170,3 +170,17 @@ func TestAPredictionScanDoesNotVisitEveryLaggardOfEveryWaiter(t *testing.T) {
 	}
 	require.Less(knownbug.ExpectFailure(t), longest, 100*time.Millisecond, "duration of one decision")
 }
+
+func TestAStepThatIsAlwaysRejectedPausesTheRunAfterAFailover(t *testing.T) {
+	service := newServiceWithoutRuns(t, 1, 20)
+	service.addIsolatedAgents(20, buildModelAt("a")).SetLastStep(1)
+	service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == 0 })
+	service.serveCalls(10 * time.Second)
+	run := service.failOver()
+	run.SetLastStep(1)
+	service.addWorker(1, 20)
+	service.serveCalls(time.Hour)
+	require.EqualValues(t, 19, run.savedStepCount)
+	require.Greater(t, service.counts[pb.Outcome_OUTCOME_REJECTED], maxFailureCount)
+	require.NotEmpty(knownbug.ExpectFailure(t), service.Pauses, "pauses after 6 times retry_timeout")
+}
