@@ -159,3 +159,20 @@ func TestReuseCopiesNoOtherModelsResponsesAfterARollbackOfShardZero(t *testing.T
 	require.Zero(t, strings.Count(c.runCommand("export", "fork"), `"output":"new"`),
 		"responses of model.version new in a fork of model.version old")
 }
+
+func TestServersThatARecoveryRemovedServeNoOldHistory(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c := startServers(t, cluster.Config{ServerCount: 5, ReplicaCount: 5})
+	survivors, removed := c.Servers[:2], c.Servers[2:]
+	c.submitRun("town", buildScenario(buildAgents(1, nil), 1, object{"kind": "http", "url": cluster.ModelURL}))
+	c.waitForBody(survivors[0], "/v1/runs/town")
+	cluster.Kill(removed...)
+	c.WaitUntil("the recovery is accepted", func() bool {
+		return c.tryCommand("cluster", "recover", "3", "4", "5", "--yes").exitCode == 0
+	})
+	cluster.Kill(survivors...)
+	for _, server := range removed {
+		server.Start()
+	}
+	require.Equal(knownbug.ExpectFailure(t), http.StatusServiceUnavailable, pollStatusCode(removed[0], "/v1/runs/town"))
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
@@ -171,16 +172,16 @@ func TestAPredictionScanDoesNotVisitEveryLaggardOfEveryWaiter(t *testing.T) {
 	require.Less(knownbug.ExpectFailure(t), longest, 100*time.Millisecond, "duration of one decision")
 }
 
-func TestAStepThatIsAlwaysRejectedPausesTheRunAfterAFailover(t *testing.T) {
-	service := newServiceWithoutRuns(t, 1, 20)
-	service.addIsolatedAgents(20, buildModelAt("a")).SetLastStep(1)
-	service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == 0 })
-	service.serveCalls(10 * time.Second)
-	run := service.failOver()
-	run.SetLastStep(1)
-	service.addWorker(1, 20)
-	service.serveCalls(time.Hour)
-	require.EqualValues(t, 19, run.savedStepCount)
-	require.Greater(t, service.counts[pb.Outcome_OUTCOME_REJECTED], maxFailureCount)
-	require.NotEmpty(knownbug.ExpectFailure(t), service.Pauses, "pauses after 6 times retry_timeout")
+func TestAStepThatAloneIsRejectedPausesTheRunAfterAFailoverToo(t *testing.T) {
+	service := newServiceWithoutRuns(t, 4, 8)
+	service.addColdRun(20, 1000, buildModelAt("a"))
+	service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == 7 })
+	service.serveCalls(5 * time.Minute)
+	service.failOver()
+	service.addWorker(1, 8)
+	require.Zero(t, service.serveCalls(9*time.Minute), "no other step is ready")
+	require.Empty(t, service.Pauses)
+	service.serveCalls(2 * time.Minute)
+	require.Len(knownbug.ExpectFailure(t), service.Pauses, 1)
+	assert.EqualValues(t, 7, service.Pauses[0].Step.Agent)
 }
