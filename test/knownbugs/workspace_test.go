@@ -12,11 +12,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
@@ -74,7 +76,20 @@ func newWorkspace(t *testing.T) *workspace {
 	t.Cleanup(func() { <-testSemaphore })
 	output, err := buildBinary()
 	require.NoError(t, err, "%s", output)
-	return &workspace{t: t, directory: t.TempDir(), environment: []string{"GOMAXPROCS=2"}}
+	w := &workspace{t: t, directory: t.TempDir(), environment: []string{"GOMAXPROCS=2"}}
+	// The servers of a data directory can outlive the commands that used them, and write to it until they exit.
+	t.Cleanup(func() { require.True(t, pollUntil(commandTimeout, w.isUnused), "a process still uses %s", w.directory) })
+	return w
+}
+
+func (w *workspace) isUnused() bool {
+	processes, err := procfs.AllProcs()
+	require.NoError(w.t, err)
+	return !slices.ContainsFunc(processes, func(process procfs.Proc) bool {
+		directory, _ := process.Cwd() // The process may have exited.
+		arguments, _ := process.CmdLine()
+		return strings.Contains(directory+" "+strings.Join(arguments, " "), w.directory)
+	})
 }
 
 func (w *workspace) buildCommand(arguments ...string) *exec.Cmd {
