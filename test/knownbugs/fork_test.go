@@ -68,6 +68,6 @@ func TestEditsThatAreKeyedByIDMayRepeatIt(t *testing.T) {
 	origin := object{"run": "town", "step": 0, "edits": edits}
 	settings := object{"kind": "http", "url": cluster.ModelURL}
 	result := c.tryCommand("submit", c.writeScenario("fork", buildFork(origin, 1, settings)))
-	require.NotContains(knownbug.ExpectFailure(t), result.stderr, "duplicate")
+	require.NotContains(t, result.stderr, "duplicate")
 	require.Zero(t, result.exitCode, result.stderr)
 }

@@ -74,6 +74,10 @@ func loadEdits(path string, spec *pb.RunSpec) (*Edits, error) {
 }
 
 func parseEdit(members []member, spec *pb.RunSpec) (entry edit, err error) {
+	var key jsontext.Value
+	if len(members) > 0 && members[0].isKey {
+		key, members = members[0].value, members[1:]
+	}
 	values := map[string]jsontext.Value{}
 	for _, member := range members {
 		if !slices.Contains(editKeys, member.name) {
@@ -85,9 +89,9 @@ func parseEdit(members []member, spec *pb.RunSpec) (entry edit, err error) {
 		values[member.name] = member.value.Clone()
 	}
 	if values["id"] == nil {
-		return entry, errors.New(`required key "id" is missing`)
+		values["id"] = key
 	}
-	entry.ID, err = parseID(values["id"])
+	entry.ID, err = parseEditID(key, values["id"])
 	if err != nil {
 		return entry, err
 	}
@@ -102,6 +106,22 @@ func parseEdit(members []member, spec *pb.RunSpec) (entry edit, err error) {
 	}
 	err = cmp.Or(entry.setState(values, spec.GetRules()), entry.setAttributes(values, spec.GetCounterNames()))
 	return entry, err
+}
+
+// parseEditID takes the edit's key in an object of edits, or nil.
+func parseEditID(key, value jsontext.Value) (string, error) {
+	if value == nil {
+		return "", errors.New(`required key "id" is missing`)
+	}
+	id, err := parseID(value)
+	if err != nil || key == nil {
+		return id, err
+	}
+	keyID, err := parseID(key)
+	if err == nil && keyID != id {
+		err = fmt.Errorf(`the edit under key %.140q has the id %.140q; make them equal, or remove "id"`, keyID, id)
+	}
+	return id, err
 }
 
 func (entry *edit) setState(values map[string]jsontext.Value, rules world.Rules) (err error) {

@@ -33,3 +33,19 @@ func TestLoad_RefusesAnEmptyOrCSVEditsPath(t *testing.T) {
 	_, err = loadFiles(t, forkScenario, "", "from.edits=null")
 	assert.NoError(t, err)
 }
+
+func TestLoad_KeyedEditMayRepeatItsID(t *testing.T) {
+	for _, content := range []string{`{"7":{"id":"7","x":1}}`, `{"7":{"remove":true,"id":7}}`} {
+		loaded, err := loadFiles(t, forkScenario, content)
+		if assert.NoError(t, err, content) {
+			assert.Equal(t, map[string]int{"7": 1}, loaded.Edits.linesByID)
+		}
+	}
+	for content, expected := range map[string]string{
+		`{"ada":{"id":"bob","x":1}}`:      `the edit under key "ada" has the id "bob"`,
+		`{"ada":{"id":"ada","id":"ada"}}`: `duplicate key "id"`,
+	} {
+		_, err := loadFiles(t, forkScenario, content)
+		assert.ErrorContains(t, err, expected)
+	}
+}
