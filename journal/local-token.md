@@ -29,4 +29,5 @@ discard paid results because of one wrong restart.
 ## Limits
 
 Without TLS, a client does not authenticate a server. So the ports of a local cluster stay reserved while a server is down
-([local-processes.md](local-processes.md#ports)). A browser tab that outlives the cluster still sends the token to whoever listens next.
+([local-processes.md](local-processes.md#ports)). A browser tab that outlives the cluster sent the token to whoever listened next, until it
+[signed a challenge instead](bug-dashboard-sent-token-to-next-port-owner.md).

@@ -125,7 +125,7 @@ func (run *localRun) execute(ctx context.Context) error {
 	if err != nil {
 		return inputError{err}
 	}
-	defer waitForDashboard(run.cluster.WatchFailure(getAbortContext(ctx)), run.cluster.Servers[0].Address, security)
+	defer waitForDashboard(run.cluster.WatchFailure(getAbortContext(ctx)), run.cluster.GetServerAddresses(), security)
 
 	status, err := run.prepareRun(ctx)
 	if err != nil {

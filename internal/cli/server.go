@@ -38,7 +38,7 @@ SIGTERM hands over leadership and stops.`,
 		GroupID: groupCluster,
 		Args:    cobra.NoArgs,
 	}
-	config := server.Config{ListenConfig: localcluster.GetListenConfig()}
+	config := server.Config{ListenConfig: localcluster.GetListenConfig(), IsSupervised: localcluster.IsChild()}
 	if !localcluster.IsChild() {
 		config.FoundingDelay = foundingDelay
 	}

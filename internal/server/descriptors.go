@@ -68,7 +68,7 @@ func limitConnections(security transport.Security, next http.Handler) http.Handl
 		httpapi.SetBodyDeadline(writer, request)
 		var keepAlive bool
 		var err error
-		if security.IsAuthorized(request.Header.Get("Authorization")) {
+		if httpapi.IsAuthorized(security, request) {
 			keepAlive, err = transport.AdmitHTTPRequest(request.Context(), isShortLivedRequest(request))
 		}
 		if !keepAlive {

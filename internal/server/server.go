@@ -39,6 +39,8 @@ type Config struct {
 	DataDirectory string
 	Listen        string
 	ListenConfig  net.ListenConfig
+	// IsSupervised is as in httpapi.Config.
+	IsSupervised bool
 	// Peers has the addresses of this node and others, by id. A new cluster consists of exactly these.
 	Peers      map[uint64]string
 	ShardCount int
@@ -142,7 +144,7 @@ func runNode(ctx context.Context, config Config) error {
 	httpServer := &http.Server{
 		Handler: limitConnections(config.Security, httpapi.NewHandler(httpapi.Config{
 			Cluster: cluster, Security: config.Security, IsReady: host.IsReady, Dashboard: dashboard.NewHandler(),
-			GetIdentity: host.GetIdentity, Scrubber: scrubber,
+			GetIdentity: host.GetIdentity, Scrubber: scrubber, IsSupervised: config.IsSupervised,
 		})),
 		ConnContext:       transport.WithSocket,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,

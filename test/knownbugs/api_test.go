@@ -51,7 +51,7 @@ func TestBackupRefusesHTTP10(t *testing.T) {
 
 func TestMisspelledQueryParameterIsRefused(t *testing.T) {
 	c := startServersWithRun(t, nil)
-	require.NotEqual(knownbug.ExpectFailure(t), http.StatusOK, pollStatusCode(c.Servers[0], "/v1/runs/town/map?stpe=5"))
+	require.NotEqual(t, http.StatusOK, pollStatusCode(c.Servers[0], "/v1/runs/town/map?stpe=5"))
 }
 
 func TestWaitingReadsDoNotEachHoldTheRunsSettings(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 // loopback, and it refuses only what a web page could make a browser send.
 func (handler *handler) checkAccess(request *http.Request) error {
 	if handler.Security.Token != "" {
-		if !handler.Security.IsAuthorized(request.Header.Get("Authorization")) {
+		if !IsAuthorized(handler.Security, request) {
 			return newError(api.CodeUnauthenticated,
 				"the bearer token is missing or wrong; set OUTSTEP_TOKEN or --token-file")
 		}

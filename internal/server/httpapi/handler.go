@@ -8,6 +8,9 @@ import (
 	"net/url"
 	"strings"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/server/query"
@@ -23,6 +26,8 @@ type Config struct {
 	GetIdentity func() transport.Identity
 	// Dashboard, unless nil, serves static files at every other path, without authentication.
 	Dashboard http.Handler
+	// IsSupervised is set if a command such as outstep run has started this server, and stops all servers together.
+	IsSupervised bool
 }
 
 // serveFunc returns an error only if it has not begun a response.
@@ -39,6 +44,8 @@ type handler struct {
 	waits, submissions *limiter
 	streams, lookups   *memoryBudget
 	viewers            viewerTracker
+	// sharedSpecs has the spec of each run's latest waiting read, by UID.
+	sharedSpecs *lru.Cache[uint64, *pb.RunSpec]
 }
 
 // NewHandler returns the handler of one server.
@@ -49,6 +56,7 @@ func NewHandler(config Config) http.Handler {
 		lookups:     newMemoryBudget("large records, id lists and live maps", lookupBudgetBytes),
 		submissions: newLimiter("submissions", maxSubmissionCount),
 	}
+	handler.sharedSpecs, _ = lru.New[uint64, *pb.RunSpec](maxSharedSpecCount) // fails only for a size below 1
 	handler.routes = []route{
 		{"GET", "/v1/runs/{run}/agents/{id}/steps/{t}", handler.bindRun(handler.serveRecord)},
 		{"GET", "/v1/runs/{run}/agents/{id}/blockers", handler.bindRun(handler.serveBlockers)},
@@ -102,6 +110,12 @@ func (handler *handler) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set(api.VersionHeader, api.Version)
+	if request.Header.Get(dashboardHeader) != "" {
+		writer.Header().Set(challengeHeader, formatChallenge(request))
+		if handler.IsSupervised {
+			writer.Header().Set("Outstep-Supervised", "1")
+		}
+	}
 	if err := handler.routeRequest(writer, request); err != nil {
 		writeError(writer, err)
 	}
@@ -123,6 +137,9 @@ func (handler *handler) routeRequest(writer http.ResponseWriter, request *http.R
 				return err
 			}
 			if err := cmp.Or(handler.checkCluster(writer, request), checkVersion(request)); err != nil {
+				return err
+			}
+			if err := route.checkParameters(request); err != nil {
 				return err
 			}
 			return route.serve(writer, request)

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -56,6 +57,20 @@ func (handler *handler) runWithWait(request *http.Request, read func(wait time.D
 	return handler.waits.runLimited(request, func() error { return read(wait) })
 }
 
+// maxSharedSpecCount is the number of runs whose specs shareSpec retains.
+const maxSharedSpecCount = 64
+
+// shareSpec replaces the spec of run, which can exceed 1 MiB, by an equal one that other waiting reads hold.
+// The caller must not modify it afterwards.
+func (handler *handler) shareSpec(run *pb.Run) {
+	shared, _ := handler.sharedSpecs.Get(run.GetUid())
+	if !proto.Equal(shared, run.GetSpec()) {
+		handler.sharedSpecs.Add(run.GetUid(), run.GetSpec())
+	} else if shared != run.GetSpec() {
+		run.Spec = shared
+	}
+}
+
 func newUnreachedStepError(step world.Step) error {
 	return newError(api.CodeNotSavedYet, "not every agent has saved step %d yet", step)
 }
@@ -67,6 +82,7 @@ func (handler *handler) waitForStep(request *http.Request, run *pb.Run, step wor
 		if wait == 0 {
 			return nil
 		}
+		handler.shareSpec(run)
 		reached, err := handler.Cluster.WaitForStep(request.Context(), run, step, wait)
 		if err == nil && !reached {
 			return newUnreachedStepError(step)
@@ -80,7 +96,11 @@ func (handler *handler) resolveAgent(
 	request *http.Request, run *pb.Run,
 ) (agent world.AgentIndex, id string, err error) {
 	id = request.PathValue("id")
-	if request.URL.Query().Get("by") != "index" {
+	by := cmp.Or(request.URL.Query().Get("by"), "id")
+	if by != "id" && by != "index" {
+		return 0, "", newError(api.CodeInvalidArgument, "by must be id or index, got %.50q", by)
+	}
+	if by == "id" {
 		agent, err = handler.Cluster.FindAgent(request.Context(), getUID(run), id)
 		return agent, id, err
 	}
@@ -118,6 +138,9 @@ func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	return handler.runWithWait(request, func(wait time.Duration) error {
+		if wait > 0 {
+			handler.shareSpec(run)
+		}
 		key := world.AgentStep{Agent: agent, Step: step}
 		response := newBudgetedResponse(writer, request, handler.lookups)
 		defer response.releaseBytes()

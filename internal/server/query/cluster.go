@@ -55,6 +55,9 @@ type Cluster struct {
 
 	histories *lru.Cache[world.RunUID, checkedHistory]
 
+	// stepWaits has the polls that calls of WaitForStep share.
+	stepWaits singleflight.Group
+
 	messageReads *semaphore.Weighted
 }
 

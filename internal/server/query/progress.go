@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -62,15 +63,52 @@ type progressOptions struct {
 	includesLineage          bool
 }
 
-// WaitForStep reports whether every clock reaches step within wait.
+// WaitForStep reports whether every clock reaches step within wait. Long waits for one step share their polls.
 func (cluster *Cluster) WaitForStep(
 	ctx context.Context, run *pb.Run, step world.Step, wait time.Duration,
 ) (bool, error) {
-	shards, err := cluster.readAllShards(ctx, run, progressOptions{waitForStep: step, wait: wait})
-	if err == nil && slices.Contains(shards, nil) {
-		return false, cluster.CheckHistory(ctx, run, step)
+	if wait <= maxReplicaWait {
+		return cluster.pollStep(ctx, run, step, wait)
 	}
-	return err == nil && world.Step(pb.SumProgress(shards).GetMinStep()) >= step, err
+	// One poll serves all callers, so no single caller may cancel it.
+	poll := func() (any, error) { return cluster.pollStep(context.WithoutCancel(ctx), run, step, maxReplicaWait) }
+	key, timeout := fmt.Sprint(run.GetUid(), run.GetRewindGeneration(), step), time.After(wait)
+	for pollCount := 0; ; pollCount++ {
+		select {
+		case result := <-cluster.stepWaits.DoChan(key, poll):
+			if isReached := result.Val.(bool); isReached || result.Err != nil {
+				return isReached, result.Err
+			}
+		case <-timeout:
+			if pollCount < 2 { // The first poll may have begun before this call, so it cannot justify a refusal.
+				return cluster.pollStep(ctx, run, step, 0)
+			}
+			return false, nil
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+}
+
+// pollStep waits for one shard at a time, so its load does not grow with the shard count.
+func (cluster *Cluster) pollStep(
+	ctx context.Context, run *pb.Run, step world.Step, wait time.Duration,
+) (bool, error) {
+	deadline := time.Now().Add(wait)
+	for shard := range cluster.GetShardCount() {
+		options := progressOptions{waitForStep: step, wait: max(0, time.Until(deadline))}
+		progress, err := cluster.readProgress(ctx, shard, world.RunUID(run.GetUid()), options)
+		if status.Code(err) == codes.NotFound {
+			if err := cluster.checkRunExists(ctx, run); err != nil {
+				return false, err
+			}
+			return false, cluster.CheckHistory(ctx, run, step)
+		}
+		if err != nil || world.Step(progress.GetMinStep()) < step {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // GetShardLineage is a linearizable read of one shard's progress, with its lineage.

@@ -1,26 +1,8 @@
 // Requests to the server that served the page.
 
+import { acceptChallenge, buildAuthorization } from "./credentials.js";
+
 const requestTimeoutMilliseconds = 15_000;
-
-/** Keeps the token until the tab closes. */
-export function storeToken(token) {
-  sessionStorage.setItem("token", token.trim());
-}
-
-/** Stores the token of a URL that ends in #token=TOKEN, and removes it from the address bar. */
-export function moveTokenFromURL() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token && /^[!-~]+$/.test(token)) {
-    storeToken(token);
-    history.replaceState(null, "", location.pathname + location.search);
-  }
-}
-
-/** Returns what moveTokenFromURL reads, or "" without a token. */
-export function formatTokenFragment() {
-  const token = sessionStorage.getItem("token");
-  return token ? `#${new URLSearchParams({ token })}` : "";
-}
 
 export function createUnreachableError(cause) {
   return Object.assign(new Error(`${location.host} does not answer`, { cause }), { code: "unreachable" });
@@ -29,22 +11,43 @@ export function createUnreachableError(cause) {
 // The cluster of the first response. Later requests name it, so that no other cluster at this address answers them.
 let clusterId = null;
 
+/** Whether outstep run or outstep dashboard has started the server. */
+export let isSupervised = false;
+
+/** Accepts the cluster of the next response. */
+export function resetClusterID() {
+  clusterId = null;
+}
+
+async function sendRequest(path, authorization) {
+  const response = await fetch(`v1/${path}`, {
+    // Outstep-Dashboard makes outstep run keep its servers up until this page has read the final status.
+    headers: {
+      "Outstep-Dashboard": "1",
+      ...(clusterId && { "Outstep-Cluster": clusterId }),
+      ...(authorization && { Authorization: authorization }),
+    },
+    signal: AbortSignal.timeout(requestTimeoutMilliseconds),
+  });
+  clusterId ??= response.headers.get("Outstep-Cluster");
+  if (response.status !== 503) { // A server at its connection limit sends neither header.
+    isSupervised = response.headers.has("Outstep-Supervised");
+    acceptChallenge(response.headers.get("Outstep-Challenge"));
+  }
+  return { response, body: await (response.ok ? response.text() : response.json()) };
+}
+
 /** Returns a response body. A failure is thrown as an Error that has the API's error code, or "unreachable". */
 export async function fetchText(path) {
-  const token = sessionStorage.getItem("token");
+  let authorization = await buildAuthorization();
   let response, body;
   try {
-    response = await fetch(`v1/${path}`, {
-      // Outstep-Dashboard makes outstep run keep its servers up until this page has read the final status.
-      headers: {
-        "Outstep-Dashboard": "1",
-        ...(clusterId && { "Outstep-Cluster": clusterId }),
-        ...(token && { Authorization: `Bearer ${token}` }),
-      },
-      signal: AbortSignal.timeout(requestTimeoutMilliseconds),
-    });
-    clusterId ??= response.headers.get("Outstep-Cluster");
-    body = await (response.ok ? response.text() : response.json());
+    ({ response, body } = await sendRequest(path, authorization));
+    const renewed = response.status === 401 ? await buildAuthorization() : authorization;
+    if (renewed !== authorization) {
+      authorization = renewed;
+      ({ response, body } = await sendRequest(path, authorization));
+    }
   } catch (cause) {
     throw createUnreachableError(cause);
   }
@@ -54,8 +57,10 @@ export async function fetchText(path) {
   const { code = "unavailable", message } = body?.error ?? {};
   // The server's message for these two addresses programs.
   const messages = {
-    unavailable: `${location.host} cannot reach the rest of the cluster, or is overloaded`,
-    unauthenticated: token ? "The server refused this token" : "",
+    unavailable: /belongs to cluster/.test(message) && !response.headers.has("Outstep-Cluster") ?
+      `${location.host} now serves another cluster; reload the page to see it` :
+      `${location.host} cannot reach the rest of the cluster, or is overloaded`,
+    unauthenticated: authorization ? "The server refused this token" : "",
   };
   throw Object.assign(new Error(messages[code] ?? message, { cause: message }), { code });
 }

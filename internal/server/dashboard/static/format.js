@@ -15,8 +15,9 @@ export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+/** Rounds down, so only a whole reads "100%". The addend covers the floating-point error of 100 * 0.58. */
 export function formatPercent(fraction) {
-  return `${Math.floor(100 * fraction)}%`;
+  return `${Math.floor(100 * fraction + 1e-13)}%`;
 }
 
 export function formatDuration(seconds) {
@@ -43,11 +44,18 @@ export function decodeEscapes(text) {
     .replaceAll("\r\n", "\n"));
 }
 
-/** Also escapes unpaired surrogates, and bidirectional overrides, which would reverse the digits after them. */
+/** Also escapes unpaired surrogates, the BOM, and bidirectional overrides, which would reverse the digits after them. */
 export function escapeControlCharacters(text) {
-  return text
-    .replace(/(?![\n\t])[\p{Cc}\p{Cs}\u202a-\u202e\u2066-\u2069]/gu,
-      (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
+  return text.replace(/(?![\n\t])[\p{Cc}\p{Cs}\u202a-\u202e\u2066-\u2069\ufeff]/gu, escapeCharacter);
+}
+
+/** Also escapes all whitespace but single inner spaces, because ids may differ in nothing else. */
+export function formatAgentID(id) {
+  return escapeControlCharacters(id.replace(/[^\S ]|\u200b|(?<!\S) | (?!\S)/g, escapeCharacter));
+}
+
+function escapeCharacter(character) {
+  return `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`;
 }
 
 /**

@@ -2,13 +2,13 @@
 
 import { coalesceCalls, createLatestCache, fetchJSON, fetchText, formatAgentPath } from "./api.js";
 import { createElement, createText, getElement, hasTextSelection, updateChildren } from "./dom.js";
-import { decodeEscapes, escapeControlCharacters, formatCount, splitRecord } from "./format.js";
+import { decodeEscapes, formatAgentID, formatCount, splitRecord } from "./format.js";
 import { OutputList } from "./outputs.js";
 import { createAgentButton, createStepRow, isActive } from "./panels.js";
 import { view } from "./view.js";
 import { countPendingNeighbors, findNeighbors, loadAgentIDs, loadFrame, loadRules } from "./world.js";
 
-const maxListedNeighborCount = 200;
+const neighborPageSize = 200;
 // Laying out a value of 1 MiB at every step would freeze the page.
 const maxValueLength = 20_000;
 const valueKeys = ["output", "public", "private", "room", "follows", "counters", "inbox", "send"];
@@ -23,7 +23,10 @@ export class Inspector {
   #outputs = new OutputList();
   #recordCache = createLatestCache();
   #neighborCache = createLatestCache();
-  #showsWholeValues = false;
+  #renderedID = null;
+  #listedNeighborCount = neighborPageSize;
+  // The step whose values are shown beyond maxValueLength, or null.
+  #expandedStep = null;
 
   refreshPanel = coalesceCalls(async () => {
     let message = "";
@@ -64,8 +67,14 @@ export class Inspector {
     this.refreshPanel();
   }
 
-  showWholeValues() {
-    this.#showsWholeValues = true;
+  extendNeighbors() {
+    this.#listedNeighborCount += neighborPageSize;
+    this.#renderDetails();
+  }
+
+  toggleWholeValues() {
+    this.#expandedStep = this.#expandedStep === this.#details.step ? null : this.#details.step;
+    getSelection().removeAllRanges();
     this.#renderDetails();
   }
 
@@ -108,21 +117,29 @@ export class Inspector {
   }
 
   #renderDetails() {
-    getElement("agent").hidden = !this.#details;
+    // While another agent loads, #outputs is already that agent's.
+    const isLoaded = this.#details?.id === view.agentID;
+    getElement("agent").hidden = !isLoaded;
     getElement("agent-hint").hidden = view.agentID !== null;
-    if (!this.#details) {
+    if (!isLoaded) {
       this.#onHighlight(null);
       return;
     }
     const { id, ids, index, rules, step, isLatest, record, neighbors } = this.#details;
+    if (id !== this.#renderedID) {
+      [this.#renderedID, this.#listedNeighborCount, this.#expandedStep] = [id, neighborPageSize, null];
+      if (hasTextSelection(getElement("agent"))) {
+        getSelection().removeAllRanges(); // It would keep the previous agent's text on the page.
+      }
+    }
     const chain = this.#isCurrent ? this.#details.chain : null;
     this.#onHighlight({ index, step, rules, neighbors, blockerIndex: chain?.[1] ? ids.indexOf(chain[1].agent_id) : -1 });
-    updateChildren("agent-id", escapeControlCharacters(id));
+    updateChildren("agent-id", formatAgentID(id));
     updateChildren("agent-step",
       record ? `step ${formatCount(step)} at (${record.x}, ${record.y})` : `has not reached step ${formatCount(step)}`,
       this.#outputs.findEntry(step)?.idle && " · idle");
     this.#outputs.renderEntries(this.#run, step, isLatest);
-    renderNeighbors(this.#details);
+    renderNeighbors(this.#details, this.#listedNeighborCount);
     getElement("next-step").hidden = !isLatest || !isActive(this.#run);
     updateChildren("chain", ...(chain?.map(createStepRow) ?? [createText("muted", "Unknown.")]));
     // Selected text stays until it is copied. Its heading names its step.
@@ -135,12 +152,14 @@ export class Inspector {
   }
 
   #createValue(name, json) {
-    const isCut = json.length > maxValueLength && !this.#showsWholeValues;
+    const isLong = json.length > maxValueLength;
+    const isCut = isLong && this.#expandedStep !== this.#details.step;
     const text = isCut ? json.slice(0, maxValueLength) : json;
     return createElement("div", {},
       createText("muted", name),
       createElement("pre", {}, getElement("escapes").checked ? text : decodeEscapes(text)),
-      isCut && createElement("button", { className: "link", name: "values" }, `Show all ${formatCount(json.length)} characters`));
+      isLong && createElement("button", { className: "link", name: "values" },
+        isCut ? `Show all ${formatCount(json.length)} characters` : "Show less"));
   }
 }
 
@@ -150,12 +169,12 @@ async function loadInbox(run, index, step) {
   return messages.map((message) => `${JSON.stringify(message.from)} at step ${message.step}: ${message.body_json}`).join("\n");
 }
 
-function renderNeighbors({ ids, rules, record, neighbors, isComplete }) {
-  const omittedCount = neighbors.length - maxListedNeighborCount;
+function renderNeighbors({ ids, rules, record, neighbors, isComplete }, listedCount) {
+  const omittedCount = neighbors.length - listedCount;
   updateChildren("neighbor-count", `${formatCount(neighbors.length)}${isComplete ? "" : " so far"}, within ${formatCount(rules.radius)}`,
     Boolean(record?.follows) && " or followed");
   updateChildren("neighbors",
-    ...neighbors.slice(0, maxListedNeighborCount).map(({ index }) => createAgentButton(ids[index], index)),
-    omittedCount > 0 && createText("muted", `and ${formatCount(omittedCount)} more`),
+    ...neighbors.slice(0, listedCount).map(({ index }) => createAgentButton(ids[index], index)),
+    omittedCount > 0 && createElement("button", { className: "link", name: "neighbors" }, `and ${formatCount(omittedCount)} more`),
     neighbors.length === 0 && createText("muted", "None."));
 }

@@ -1,14 +1,15 @@
 // Connects the panels and polls the server. One page load shows one history of one run.
 
-import { fetchJSON, moveTokenFromURL, storeToken } from "./api.js";
+import { fetchJSON, isSupervised, resetClusterID } from "./api.js";
 import { renderCluster, renderUnknownCluster } from "./cluster.js";
+import { moveTokenFromURL, parseTokenFragment, storeToken } from "./credentials.js";
 import { getElement, updateChildren } from "./dom.js";
 import { Inspector } from "./inspector.js";
 import { WorldMap } from "./map.js";
 import { getCondition, isActive, renderRun, renderRunList } from "./panels.js";
 import { Poller } from "./poller.js";
 import { clearSearch, connectSearch } from "./search.js";
-import { followServers, isLocal, openServer, renderAlternatives } from "./servers.js";
+import { followServers, openServer, renderAlternatives } from "./servers.js";
 import { ThroughputChart } from "./throughput.js";
 import { Timeline } from "./timeline.js";
 import { addViewListener, saveViewInURL, updateView, view } from "./view.js";
@@ -28,6 +29,9 @@ const status = new Poller(1000, loadStatus, renderStatus);
 const health = new Poller(2000, loadHealth, renderHealth);
 const runList = new Poller(10_000, () => fetchJSON("runs"), renderRuns);
 
+// Whether the latest conclusive status response was not_found.
+let isRunAbsent = false;
+
 async function chooseRun() {
   const { runs } = await fetchJSON("runs");
   if (runs.length === 0) {
@@ -42,16 +46,25 @@ async function loadStatus(previous) {
     await chooseRun();
   }
   const run = await fetchJSON(`runs/${encodeURIComponent(view.runID)}`);
-  if (previous && (previous.uid !== run.uid || previous.saved_steps > run.saved_steps)) {
+  if (previous && (previous.uid !== run.uid || previous.rewind_id !== run.rewind_id || previous.saved_steps > run.saved_steps)) {
     saveViewInURL();
     location.reload(); // A resubmission or a rewind has replaced the steps that the page has read.
   }
   if (runList.error) {
     runList.refreshValue();
   }
+  if (previous?.state === "running" && run.state === "running" && previous.saved_steps === run.saved_steps) {
+    // The server's count restarts at a failover.
+    run.stalled_seconds = Math.max(run.stalled_seconds, previous.stalled_seconds + (Date.now() - status.updateTime) / 1000);
+  }
   throughput.addSample(run, ["running", "stalled"].includes(getCondition(run, true)));
   timeline.updateRun(run);
   return run;
+}
+
+/** The servers of outstep run and outstep dashboard stop together, after their workers. */
+function hasCommandExited(run) {
+  return isSupervised && status.getFailure()?.code === "unreachable" && run?.activity?.worker_count === 0;
 }
 
 function describeConnection(run) {
@@ -63,7 +76,7 @@ function describeConnection(run) {
     return code === "unauthenticated" ? "" : `${message}.`;
   }
   const time = new Date(status.updateTime).toLocaleTimeString();
-  const hasExited = code === "unreachable" && run.activity?.worker_count === 0;
+  const hasExited = hasCommandExited(run);
   if (hasExited && !isActive(run)) {
     return `The run has ended, and ${message} any more. After an outstep run, start outstep dashboard to continue on this page.`;
   }
@@ -74,7 +87,11 @@ function describeConnection(run) {
 function renderStatus() {
   const [code, isCurrent] = [status.getFailure()?.code, !status.getFailure()];
   const isOutage = code === "unreachable" || code === "unavailable";
-  const run = isCurrent || isOutage ? status.value : null;
+  isRunAbsent = code === "not_found" || isRunAbsent && !isCurrent;
+  const run = isCurrent || isOutage && !isRunAbsent ? status.value : null;
+  if (!isCurrent) {
+    throughput.markOutage();
+  }
   const needsToken = code === "unauthenticated";
   if (getElement("sign-in").hidden === needsToken) {
     getElement("sign-in").hidden = !needsToken;
@@ -82,15 +99,15 @@ function renderStatus() {
   }
   updateChildren("token-error", needsToken && status.error.message);
   updateChildren("connection-error", !isCurrent && describeConnection(run));
-  // The servers of outstep run stop together, after its workers.
-  renderAlternatives(isOutage && !(isLocal(location) && run?.activity?.worker_count === 0));
+  renderAlternatives(isOutage && !hasCommandExited(run));
   renderRuns();
   renderHealth();
   document.body.classList.toggle("stale", !isCurrent);
   document.body.classList.toggle("without-run", !run);
   if (run) {
-    renderRun(run, isCurrent, throughput);
-    timeline.setLive(getCondition(run, isCurrent) === "running");
+    const condition = getCondition(run, isCurrent || hasCommandExited(run));
+    renderRun(run, condition, isCurrent, throughput);
+    timeline.setLive(condition === "running");
     inspector.updateRun(run, isCurrent);
   } else {
     document.title = "outstep";
@@ -126,7 +143,8 @@ const actionsByButtonName = {
   agent: selectAgent,
   step: (step) => timeline.stopAtStep(Number(step)),
   outputs: (direction) => inspector.extendOutputs(direction),
-  values: () => inspector.showWholeValues(),
+  values: () => inspector.toggleWholeValues(),
+  neighbors: () => inspector.extendNeighbors(),
   deselect: () => selectAgent(null),
   server: openServer,
 };
@@ -143,13 +161,15 @@ getElement("runs").onchange = ({ target }) => {
 getElement("sign-in").onsubmit = (event) => {
   event.preventDefault();
   storeToken(getElement("token").value);
+  resetClusterID();
   event.target.reset();
   updateChildren("token-error");
   [status, health].forEach((poller) => poller.refreshValue());
 };
 connectSearch(() => loadAgentIDs(status.value), selectAgent);
 addViewListener((previous) => previous.agentID !== view.agentID && inspector.refreshPanel());
-addEventListener("hashchange", moveTokenFromURL);
+// A URL that differs only in its token loads no page, although it may be that of another cluster.
+addEventListener("hashchange", () => parseTokenFragment() && location.reload());
 
 moveTokenFromURL();
 // A hidden tab still shows the run in its title, and must not miss the end of an outstep run.

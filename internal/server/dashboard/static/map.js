@@ -187,6 +187,9 @@ export class WorldMap {
 
   #drawFrame() {
     const canvas = this.#canvas;
+    if (Math.min(canvas.clientWidth, canvas.clientHeight) <= 2 * marginPixels) {
+      return; // The scale of a hidden canvas is negative.
+    }
     canvas.width = canvas.clientWidth * devicePixelRatio;
     canvas.height = canvas.clientHeight * devicePixelRatio;
     const context = canvas.getContext("2d");

@@ -61,12 +61,20 @@ export class OutputList {
       return;
     }
     const createPageButton = (value) => createElement("button", { className: "link", name: "outputs", value }, `Show ${value} steps`);
+    // An idle period at either end of the loaded range may continue beyond it.
+    const isPartial = (entry) =>
+      entry === this.#entries[0] && entry.first_step > run.first_step || entry === this.#entries.at(-1) && hasLater;
+    const list = getElement("outputs");
+    const topRow = list.querySelector(".output");
+    const previousOffset = topRow?.offsetTop - list.scrollTop;
     updateChildren("outputs",
       createElement("div", {}, hasLater && createPageButton("later")),
-      ...this.#entries.map((entry) => createEntryRow(entry, step, run.first_step)).reverse(),
+      ...this.#entries.map((entry) => createEntryRow(entry, step, run.first_step, isPartial(entry))).reverse(),
       createElement("div", {}, this.#firstStep > run.first_step && createPageButton("earlier")));
     if (this.#shownStep === null || !isLatest && step !== this.#shownStep) {
-      revealCurrentRow(getElement("outputs"));
+      revealCurrentRow(list);
+    } else if (!isLatest && topRow?.isConnected) {
+      list.scrollTop = topRow.offsetTop - previousOffset; // Browsers do not anchor a list that is scrolled to its top.
     }
     [this.#renderedKey, this.#shownStep] = [key, step];
   }
@@ -81,9 +89,9 @@ function mergeIdleEntries(entries) {
   return merged;
 }
 
-function describeEntry({ first_step: firstStep, last_step: lastStep, idle: isIdle, preview, truncated }, initialStep) {
+function describeEntry({ first_step: firstStep, last_step: lastStep, idle: isIdle, preview, truncated }, initialStep, isPartial) {
   if (isIdle) {
-    return createText("muted", `idle for ${formatQuantity(lastStep - firstStep + 1, "step")}`);
+    return createText("muted", `idle for ${isPartial ? "at least " : ""}${formatQuantity(lastStep - firstStep + 1, "step")}`);
   }
   if (preview === "null") {
     return createText("muted", firstStep === initialStep ? "initial state" : "no output");
@@ -91,12 +99,12 @@ function describeEntry({ first_step: firstStep, last_step: lastStep, idle: isIdl
   return createText("", decodeEscapes(preview) + (truncated ? "…" : ""));
 }
 
-function createEntryRow(entry, currentStep, initialStep) {
+function createEntryRow(entry, currentStep, initialStep, isPartial) {
   const { first_step: firstStep, last_step: lastStep } = entry;
   const ariaCurrent = firstStep <= currentStep && currentStep <= lastStep;
   return createElement("button", { className: "output", name: "step", value: firstStep, key: firstStep, ariaCurrent },
     createText("muted", formatCount(firstStep) + (lastStep > firstStep ? `–${formatCount(lastStep)}` : "")),
-    describeEntry(entry, initialStep));
+    describeEntry(entry, initialStep, isPartial));
 }
 
 /** scrollIntoView would also scroll the panel and the page. */

@@ -1,9 +1,11 @@
 // The header, notices and figures of a run.
 
 import { createElement, createText, getElement, updateChildren } from "./dom.js";
-import { escapeControlCharacters, formatAmount, formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
+import { escapeControlCharacters, formatAgentID, formatAmount, formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
 
 const stallNoticeSeconds = 15;
+// Workers truncate a rejected response to this size.
+const maxResponseSampleBytes = 4096;
 const classesByCondition = { running: "healthy", completed: "finished", canceled: "failed", unknown: "failed" };
 const bottleneckDetails = {
   slots: "steps wait for a worker",
@@ -20,14 +22,14 @@ export function isActive(run) {
 
 /** Refines the state "running", which the catalog keeps whether or not anything runs. */
 export function getCondition(run, isCurrent) {
+  if (!isCurrent && isActive(run)) {
+    return "unknown";
+  }
   if (run.state !== "running") {
     return run.state;
   }
   if (run.activity?.worker_count === 0) {
     return "no workers";
-  }
-  if (!isCurrent) {
-    return "unknown";
   }
   if (!run.activity) {
     return "no coordinator";
@@ -48,8 +50,7 @@ export function renderRunList(runs, selectedID) {
 }
 
 /** Unless isCurrent, run is an old status, of which only the saved facts are shown. */
-export function renderRun(run, isCurrent, throughput) {
-  const condition = getCondition(run, isCurrent);
+export function renderRun(run, condition, isCurrent, throughput) {
   const activity = isCurrent && isActive(run) ? run.activity : null;
   const totalSteps = run.agent_count * (run.steps - run.first_step);
   const fraction = totalSteps === 0 ? 1 : run.saved_steps / totalSteps;
@@ -60,7 +61,7 @@ export function renderRun(run, isCurrent, throughput) {
     `${formatCount(run.saved_steps)} of ${formatCount(totalSteps)} steps saved (${formatPercent(fraction)})` +
     (run.idle_steps > 0 ? `, ${formatPercent(run.idle_steps / run.saved_steps)} of them idle` : "") +
     (run.reused_steps > 0 ? `, ${formatCount(run.reused_steps)} reused` : "") + describeCachedShare(run.usage));
-  updateChildren("run-error", ...listNotices(run, condition).map((notice) => createElement("p", {}, notice)));
+  updateChildren("run-error", ...listNotices(run, condition).map((notice) => createElement("p", {}, escapeControlCharacters(notice))));
   renderFigures(run, activity, condition === "running" || condition === "stalled" ? throughput : null);
   const steps = activity?.blocking_steps ?? [];
   updateChildren("blockers", ...steps.map(createStepRow),
@@ -79,18 +80,21 @@ function listNotices(run, condition) {
     "draining": "Every worker is stopping. The calls in flight are being saved, and no other starts.",
     "stalled": `No step has been saved for ${formatDuration(run.stalled_seconds)}.`,
   };
-  const rejection = run.rejected_response && `Rejected response: ${run.rejected_response}`;
+  const isTruncated = new TextEncoder().encode(run.rejected_response).length >= maxResponseSampleBytes;
+  const rejection = run.rejected_response && `Rejected response${isTruncated ? " (first 4 KiB)" : ""}: ${run.rejected_response}`;
   return [run.reason, rejection, noticesByCondition[condition], run.activity?.cache_warning].filter(Boolean);
 }
 
 function describeFailure({ agent_id: id, step, age_seconds: ageSeconds, message }) {
   const origin = id ? [createAgentButton(id), `, step ${formatCount(step)}, ${formatDuration(ageSeconds)} ago:`] : [];
-  return [createElement("p", {}, ...origin), createElement("p", { className: "degraded" }, message)];
+  return [createElement("p", {}, ...origin), createElement("p", { className: "degraded" }, escapeControlCharacters(message))];
 }
 
 /** activity and throughput are null unless they describe the present. */
 function renderFigures(run, activity, throughput) {
-  const { slot_count: slotCount, busy_slot_count: busyCount, worker_count: workerCount } = activity ?? {};
+  // The slot counts cover all runs, so they do not describe a paused run that has no call in flight.
+  const capacity = run.state === "running" || activity?.running_call_count > 0 ? activity : null;
+  const { slot_count: slotCount, busy_slot_count: busyCount, worker_count: workerCount } = capacity ?? {};
   const { calls = 0, ...otherUsage } = run.usage;
   const formatIfFinite = (format, value) => Number.isFinite(value) ? format(value) : absent;
   const bottleneck = throughput && activity.bottleneck;
@@ -98,7 +102,7 @@ function renderFigures(run, activity, throughput) {
   const figures = [
     ["Saved steps/s", formatIfFinite(formatAmount, throughput?.getStepsPerSecond()), formatQuantity(run.agent_count, "agent")],
     ["Slot use", slotCount ? formatPercent(busyCount / slotCount) : absent,
-      slotCount ? `${formatCount(busyCount)} of ${formatCount(slotCount)}, ${formatQuantity(workerCount, "worker")}` : ""],
+      slotCount ? `${formatCount(busyCount)} of ${formatCount(slotCount)}, ${formatQuantity(workerCount, "worker")}, all runs` : ""],
     ["Bottleneck", bottleneck || absent, bottleneckDetails[bottleneck] ?? ""],
     ["World step", `${formatCount(run.min_step)} of ${formatCount(run.steps)}`,
       run.pause_step > run.min_step ? `pauses at ${formatCount(run.pause_step)}` : `skew ${run.max_step - run.min_step} of at most ${run.max_skew}`],
@@ -115,7 +119,7 @@ function renderFigures(run, activity, throughput) {
 
 /** Returns a button that selects the agent. */
 export function createAgentButton(id, key) {
-  return createElement("button", { className: "link", name: "agent", value: id, key }, escapeControlCharacters(id));
+  return createElement("button", { className: "link", name: "agent", value: id, key }, formatAgentID(id));
 }
 
 // The causes nearby and max_skew are what the phases blocked and throttled normally mean.

@@ -6,11 +6,11 @@ import { createAgentButton } from "./panels.js";
 
 const maxResultCount = 50;
 
-/** Ignores case. An exact match comes first. */
+/** Ignores case and surrounding whitespace. Whole ids come first, the most exact at the top. */
 function findMatches(ids, text) {
   const part = text.trim().toLowerCase();
-  const matches = ids.filter((id) => id !== text && id.toLowerCase().includes(part));
-  return ids.includes(text) ? [text, ...matches] : matches;
+  const getRank = (id) => [id === text, id === text.trim(), id.trim().toLowerCase() === part, true].indexOf(true);
+  return Object.values(Object.groupBy(ids.filter((id) => id.toLowerCase().includes(part)), getRank)).flat();
 }
 
 /** loadIDs returns a promise of all ids. onSelect receives the first match after Enter. */
@@ -39,6 +39,10 @@ export function connectSearch(loadIDs, onSelect) {
       (await renderMatches()).slice(0, 1).forEach((id) => onSelect(id));
     }
   };
+  addEventListener("focusin", ({ target }) => {
+    // Safari focuses the enclosing panel when a match is pressed.
+    getElement("matches").hidden = !getElement("search").contains(target) && !target.contains(field);
+  });
   addEventListener("keydown", (event) => {
     if (event.key === "/" && !event.target.matches("input:not([type=range])")) {
       event.preventDefault();

@@ -1,15 +1,11 @@
 // Moves the page to another server. The content security policy confines its requests to its own.
 
-import { formatTokenFragment } from "./api.js";
+import { formatTokenFragment, isLocal } from "./credentials.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { saveViewInURL } from "./view.js";
 
 // The URLs of this page on the other ready servers.
 let alternatives = [];
-
-export function isLocal({ hostname }) {
-  return /^(localhost|127(\.\d+){3}|0\.0\.0\.0|\[::1?\])$/.test(hostname);
-}
 
 function buildURL({ address }) {
   return URL.parse(`${location.protocol}//${address}`);

@@ -14,16 +14,26 @@ export class ThroughputChart {
   #samples = [];
   // The time of the latest sample of a run that was not advancing. No rate covers earlier ones.
   #startSeconds = 0;
+  #hasOutage = false;
+
+  /** The next sample discards the earlier ones, because the throughput between them is unknown. */
+  markOutage() {
+    this.#hasOutage = true;
+  }
 
   addSample(run, isAdvancing) {
     const seconds = performance.now() / 1000;
-    this.#samples = this.#samples.filter((sample) => sample.seconds >= seconds - chartSeconds);
+    this.#samples = this.#hasOutage ? [] : this.#samples.filter((sample) => sample.seconds >= seconds - chartSeconds);
+    this.#hasOutage = false;
     this.#samples.push({ seconds, savedSteps: run.saved_steps, savedCalls: run.saved_steps - run.idle_steps - (run.reused_steps ?? 0) });
     if (!isAdvancing) {
       this.#startSeconds = seconds;
     }
     if (this.#samples.length > 2) {
       this.#drawChart();
+    } else {
+      ["throughput-line", "throughput-area"].forEach((id) => getElement(id).removeAttribute("points"));
+      updateChildren("throughput-note");
     }
   }
 

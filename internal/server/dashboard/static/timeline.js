@@ -38,6 +38,10 @@ export class Timeline {
     };
     getElement("live").onclick = () => this.stopAtStep(null);
     getElement("play").onclick = () => (this.#playback ? this.#setPlayback(null) : this.#playSteps());
+    addEventListener("popstate", () => {
+      this.#setPlayback(null);
+      this.#stepField.value = view.step ?? "";
+    });
     addViewListener((previous) => {
       if (previous.step !== view.step) {
         this.#renderControls();
@@ -48,6 +52,9 @@ export class Timeline {
 
   updateRun(run) {
     this.#run = run;
+    if (view.step !== null && view.step !== this.#clampStep(view.step)) {
+      updateView({ step: this.#clampStep(view.step) });
+    }
     this.#renderControls();
     this.#refreshFrame();
   }

@@ -1,0 +1,13 @@
+# Waiting reads below their limit exhausted memory or CPU
+
+**Found by** a model tester of the HTTP API.
+
+**Symptom.** 4,000 waiting reads of a run with 0.9 MiB of settings took 5.3 GiB. With 16 shards, at least 95% of 4,000 waiting snapshots got 503 from a healthy cluster.
+
+**Cause.** Each request held its own decoded spec, and polled every shard at once.
+
+**Fix.** Waiting reads of a run share one spec while it is equal. A snapshot waits for one shard at a time.
+
+**Cost.** A snapshot with `wait` checks its shards in sequence, which takes one quorum read for each.
+
+**Tests.** `TestWaitingReadsShareOnlyEqualSpecs`, `TestAWaitingSnapshotPollsOneShardAtATime` and `TestWaitingReadsDoNotEachHoldTheRunsSettings`.
