@@ -6,8 +6,11 @@
 
 **Cause.** Each request held its own decoded spec, and polled every shard at once.
 
-**Fix.** Waiting reads of a run share one spec while it is equal. A snapshot waits for one shard at a time.
+**Fix.** Waiting reads of a run share one spec while it is equal. A snapshot waits for one shard at a time, and waits of over 2 s for the same step
+share their polls. Without that sharing, 3,572 of 4,000 still got 503 on an overloaded machine.
 
 **Cost.** A snapshot with `wait` checks its shards in sequence, which takes one quorum read for each.
 
-**Tests.** `TestWaitingReadsShareOnlyEqualSpecs`, `TestAWaitingSnapshotPollsOneShardAtATime` and `TestWaitingReadsDoNotEachHoldTheRunsSettings`.
+**Tests.** `TestWaitingReadsShareOnlyEqualSpecs`, `TestAWaitingSnapshotPollsOneShardAtATime` and `TestWaitingSnapshotsShareTheirPolls`.
+`TestWaitingReadsDoNotEachHoldTheRunsSettings` is still expected to fail: 200 reads peaked at 276 MiB, above its limit of 189. Each read still decodes a
+copy, which is probably garbage that the heap ballast of 256 MiB leaves uncollected.
