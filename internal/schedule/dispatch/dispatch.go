@@ -100,6 +100,8 @@ type Dispatcher struct {
 	nextUnsavedScanTime time.Duration
 	// holdEndTimes, which may be nil, has the workers whose results were abandoned. It outlasts their sessions.
 	holdEndTimes map[WorkerID]time.Duration
+	// disconnectedWorkers has the ended sessions with unreportedCalls.
+	disconnectedWorkers map[WorkerID]*worker
 
 	lastCallID CallID
 	// decisionTime is the time of the latest Decide.
@@ -142,7 +144,7 @@ func NewWithControllers(seed uint64, newController admission.Factory) *Dispatche
 	random := rand.New(rand.NewPCG(seed, 0))
 	return &Dispatcher{
 		workers: map[WorkerID]*worker{}, cluster: routing.NewCluster(newController),
-		random: random, lastCallID: CallID(random.Int64()),
+		random: random, lastCallID: CallID(random.Int64()), disconnectedWorkers: map[WorkerID]*worker{},
 	}
 }
 
@@ -166,6 +168,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.startRechecks()
 	for _, run := range dispatcher.activeRuns {
 		run.enforceBudgets()
+		run.enforceQuotaDelay(now)
 	}
 	dispatcher.checkEndpoints(now)
 	dispatcher.limitSlots(now)

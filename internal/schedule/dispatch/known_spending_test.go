@@ -121,7 +121,7 @@ func TestASlowRunCancelsNoHealthyCallOfAFastOne(t *testing.T) {
 	model.MaxCallsPerSecond = 1.5
 	service.addColdRun(32, 1, model)
 	service.serveCalls(30 * time.Minute)
-	require.Zero(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_CANCELED], "canceled calls")
+	require.Zero(t, service.counts[pb.Outcome_OUTCOME_CANCELED], "canceled calls")
 }
 
 func TestAServerThatSlowsDownGetsFewRepeatedCalls(t *testing.T) {
@@ -139,7 +139,7 @@ func TestCallsOfADisconnectedWorkerCountTowardMaxConcurrentCalls(t *testing.T) {
 	require.Len(t, fixture.takeStarts(0), 4)
 	fixture.addWorker(2, 10)
 	fixture.RemoveWorker(fixture.now, 1)
-	require.Empty(knownbug.ExpectFailure(t), fixture.takeStarts(0), "calls beside the 4 that still run")
+	require.Empty(t, fixture.takeStarts(0), "calls beside the 4 that still run")
 }
 
 func TestWaitingTasksCountTowardCallsPerEndpoint(t *testing.T) {
@@ -157,7 +157,7 @@ func TestWaitingTasksCountTowardCallsPerEndpoint(t *testing.T) {
 		}
 	}
 	service.serveCalls(5 * time.Minute)
-	require.LessOrEqual(knownbug.ExpectFailure(t), peakCount, limit, "concurrent calls at one URL")
+	require.LessOrEqual(t, peakCount, limit, "concurrent calls at one URL")
 }
 
 func TestCallsPerEndpointCoversEveryModelNameAtAURL(t *testing.T) {
@@ -169,7 +169,7 @@ func TestCallsPerEndpointCoversEveryModelNameAtAURL(t *testing.T) {
 		service.addColdRun(20, 1000, model)
 	}
 	service.serveCalls(10 * time.Second)
-	require.LessOrEqual(knownbug.ExpectFailure(t), service.maxOpenCount, limit, "concurrent calls")
+	require.LessOrEqual(t, service.maxOpenCount, limit, "concurrent calls")
 }
 
 func TestCompletionsWithoutUsageCountTowardMaxUsagePerSecond(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/world"
 	"outstep/test/fixtures/knownbug"
-	"outstep/test/fixtures/longtest"
 )
 
 func TestTheRetryAfterOfARemovedURLEnds(t *testing.T) {
@@ -62,7 +61,7 @@ func TestTheCallsPerEndpointOfAPausedRunLimitsNoOther(t *testing.T) {
 	service.addColdRun(2, 1000, model).Pause()
 	service.addColdRun(40, 1000, buildModelAt("a"))
 	service.serveCalls(time.Minute)
-	require.Greater(knownbug.ExpectFailure(t), service.maxOpenCount, 1, "concurrent calls")
+	require.Greater(t, service.maxOpenCount, 1, "concurrent calls")
 }
 
 func TestTheOnlyWorkerDoesNotStaySuspended(t *testing.T) {
@@ -130,7 +129,7 @@ func TestASpentQuotaWithALongRetryAfterPausesTheRun(t *testing.T) {
 		return latency, report
 	}
 	service.serveCalls(2 * maxRateLimitDuration)
-	require.NotEmpty(knownbug.ExpectFailure(t), service.Pauses, "pauses after twice maxRateLimitDuration")
+	require.NotEmpty(t, service.Pauses, "pauses after twice maxRateLimitDuration")
 }
 
 func TestAThrottledRunRecoversSoonAfterTheLimitEnds(t *testing.T) {
@@ -149,8 +148,7 @@ func TestAThrottledRunRecoversSoonAfterTheLimitEnds(t *testing.T) {
 }
 
 func TestAPredictionScanDoesNotVisitEveryLaggardOfEveryWaiter(t *testing.T) {
-	longtest.SkipIfShort(t)
-	const agentCount, laggardCount = 12_000, 3000
+	const agentCount, laggardCount = 3000, 1000
 	spec, _ := buildRow(agentCount, 1, &pb.Model{PredictionBudget: 0.08})
 	spec.Radius, spec.MaxSpeed = 0, agentCount // Each agent blocks all others, and sees none.
 	states := make([]world.State, agentCount)
@@ -158,18 +156,25 @@ func TestAPredictionScanDoesNotVisitEveryLaggardOfEveryWaiter(t *testing.T) {
 		states[index] = world.State{Position: world.Position{X: int32(index)}, Public: &world.Value{}}
 	}
 	fixture := newFixture(t, agentCount)
-	startRun(fixture.Dispatcher, spec, buildBoard(spec, states))
+	run := startRun(fixture.Dispatcher, spec, buildBoard(spec, states))
 	fixture.saveSteps(fixture.takeStarts(time.Second)...)
 	starts := fixture.takeStarts(time.Second)
 	require.Len(t, starts, agentCount)
 	fixture.saveSteps(starts[laggardCount:]...)
-	var longest time.Duration
-	for range 3 {
-		startTime := time.Now()
-		fixture.Decide(fixture.now)
-		longest = max(longest, time.Since(startTime))
+	for !run.isSettled() {
+		run.drainScoreboard()
 	}
-	require.Less(knownbug.ExpectFailure(t), longest, 100*time.Millisecond, "duration of one decision")
+	policy, predictedAgents := run.speculation.speculators[kindPrediction-kindHedge].(*predictor), map[int]bool{}
+	for range agentCount {
+		for _, candidate := range policy.appendCandidates(fixture.now, nil) {
+			predictedAgents[int(candidate.agent)] = true
+		}
+		require.Less(t, policy.scanLaggardCount, maxLaggardsPerScan+laggardCount, "visits in one scan")
+		if policy.nextAgentIndex == 0 {
+			break
+		}
+	}
+	require.Len(t, predictedAgents, agentCount-laggardCount, "candidates of one pass")
 }
 
 func TestAStepThatAloneIsRejectedPausesTheRunAfterAFailoverToo(t *testing.T) {

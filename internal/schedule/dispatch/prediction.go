@@ -13,6 +13,8 @@ const (
 	maxProbability = 0.99
 	// maxNeighborsPerScan bounds the time and memory that one scan spends on inputs.
 	maxNeighborsPerScan = 1 << 20
+	// A scan considers no further agent once it has visited maxLaggardsPerScan laggards.
+	maxLaggardsPerScan = 1 << 18
 )
 
 // predictor is the speculator that starts blocked steps on predicted neighbor states. A
@@ -29,7 +31,10 @@ type predictor struct {
 	// motionModel is nil until a step is saved while prediction is on.
 	motionModel *motionModel
 	neighbors   []world.Neighbor // scratch space
-	scanCount   uint32
+	// scanCount counts the passes over all agents. A pass takes several scans if they reach maxLaggardsPerScan.
+	scanCount uint32
+	// nextAgentIndex is where the next scan begins. scanLaggardCount totals the visits of the current one.
+	nextAgentIndex, scanLaggardCount int
 	// scanNeighborCount totals the neighbors of the current scan's predictions.
 	scanNeighborCount int
 	// neighborIndexes is the scratch space of prediction.isEqualTo.
@@ -70,6 +75,7 @@ func (predictor *predictor) predictNeighbors(
 	clock := board.GetClock(agent)
 	predicted, probability = predictor.neighbors[:0], maxProbability
 	board.VisitLaggards(agent, func(laggard world.AgentIndex) bool {
+		predictor.scanLaggardCount++
 		state := board.GetState(laggard)
 		forecast := predictor.motionModel.predictState(laggard, state.Position, clock-board.GetClock(laggard))
 		if board.IsVisible(agent, laggard, forecast.position) {
@@ -91,10 +97,17 @@ func (predictor *predictor) appendCandidates(_ time.Duration, candidates []candi
 	if run.model.GetPredictionBudget() == 0 || predictor.credit < 1 {
 		return candidates
 	}
-	predictor.scanCount++
-	predictor.scanNeighborCount = 0
+	firstIndex := predictor.nextAgentIndex
+	if firstIndex == 0 {
+		predictor.scanCount++
+	}
+	predictor.nextAgentIndex, predictor.scanLaggardCount, predictor.scanNeighborCount = 0, 0, 0
 	threshold := run.speculation.getThreshold(run.model.GetPredictionBudget(), predictor.credit)
-	for index := range run.agents {
+	for index := firstIndex; index < len(run.agents); index++ {
+		if predictor.scanLaggardCount >= maxLaggardsPerScan {
+			predictor.nextAgentIndex = index
+			break
+		}
 		agent, state := world.AgentIndex(index), &run.agents[index]
 		if state.IsReleased || state.calls != nil || run.getNextStep(agent) > run.lastStep || run.board.IsIdle(agent) ||
 			run.reuse.covers(run.getNextStep(agent)) || run.isWithheld(agent) {

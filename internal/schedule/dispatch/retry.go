@@ -79,6 +79,7 @@ type retryTable struct {
 	lastSuccessTime time.Duration
 	// quotaErrors has the reports with MayBeQuotaExhausted since then.
 	quotaErrors    failureSeries
+	quotaDelay     quotaDelay
 	refusalsByPath map[pathKey]pathRefusals
 	// hasNewRoutes is set from a change of the run's URLs until endExcludedDelays has applied it.
 	hasNewRoutes bool
@@ -87,7 +88,7 @@ type retryTable struct {
 func newRetryTable() retryTable {
 	return retryTable{
 		states: map[*retryState]struct{}{}, delayedAgents: map[world.AgentIndex]bool{},
-		refusalsByPath: map[pathKey]pathRefusals{},
+		refusalsByPath: map[pathKey]pathRefusals{}, quotaDelay: quotaDelay{endTimes: map[int32]time.Duration{}},
 	}
 }
 
@@ -197,11 +198,8 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 			pauseRun(retry.billed.formatSummary(now, "failed"))
 		}
 	case pb.Outcome_OUTCOME_REJECTED:
-		if quotaErrors := &run.retries.quotaErrors; report.GetMayBeQuotaExhausted() {
-			quotaErrors.addFailure(now)
-			if quotaErrors.hasLasted(now, maxRateLimitDuration) && run.callCounts.running == 0 {
-				pauseRun("the quota seems exhausted: " + quotaErrors.formatSummary(now, "were rejected"))
-			}
+		if report.GetMayBeQuotaExhausted() {
+			run.countQuotaError(now, failed, report, pause)
 		}
 		// Other calls may use up a limit that a large request needs in full, so only the time without them counts.
 		if run.retries.lastSuccessTime > retry.rejected.firstTime {

@@ -45,6 +45,8 @@ type Run struct {
 	wasUncontended bool
 	// disconnectedCalls holds the attached calls that no worker holds.
 	disconnectedCalls map[*call]struct{}
+	// unreportedCallCount counts the run's calls in any worker.unreportedCalls.
+	unreportedCallCount int
 
 	ready  *order.Queue
 	routes *routing.Table
@@ -167,6 +169,7 @@ func (run *Run) SetModel(model *pb.Model) {
 	if run.routes.GetVersion() != routeVersion {
 		run.rejections, run.retries.hasNewRoutes = runRejections{}, true
 		run.dispatcher.nextHealthCheckTime = 0
+		clear(run.retries.quotaDelay.endTimes)
 	}
 	run.ready.SetDispatchOrder(model.GetDispatchOrder())
 	run.limiter.SetModel(model)
@@ -178,6 +181,7 @@ func (run *Run) Pause() {
 	run.paused = true
 	run.speculation.cancelCalls()
 	run.routes.ResetPaths()
+	run.routes.SetPaused(true)
 }
 
 // Resume undoes a pause and resets the failure counts of every step.
@@ -186,6 +190,7 @@ func (run *Run) Resume() {
 		return
 	}
 	run.paused = false
+	run.routes.SetPaused(false)
 	run.activate()
 	run.cancelRetryAfter()
 	run.ledger.Resume()

@@ -23,7 +23,8 @@ func (run *Run) countCallsInFlight() int { return run.callCounts.running + run.c
 
 // isWithinLimits covers the user's limits and budgets, apart from the time of the next start.
 func (run *Run) isWithinLimits() bool {
-	return run.limiter.AdmitsCall(run.callCounts.running) && run.ledger.AdmitsCall(run.countCallsInFlight())
+	return run.limiter.AdmitsCall(run.callCounts.running+run.unreportedCallCount) &&
+		run.ledger.AdmitsCall(run.countCallsInFlight())
 }
 
 // SetProgress reports the sum of the shards' progress: before Start, and then whenever it changes.

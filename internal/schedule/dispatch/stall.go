@@ -39,6 +39,21 @@ func shiftRotation(started routing.Placement) {
 // countStartedCalls leaves out prefetched tasks, which the model has not received.
 func (worker *worker) countStartedCalls() int { return worker.BusySlotCount - len(worker.waiting) }
 
+// countUnansweredCalls is countStartedCalls without the calls of other runs whose endpoints may just be slow.
+func (run *Run) countUnansweredCalls(now time.Duration, silent *worker) int {
+	count := silent.countStartedCalls()
+	for _, call := range silent.calls {
+		if call.run == run || call.endpoint == nil || call.isWaiting || !call.state.occupiesSlot() {
+			continue
+		}
+		latency := call.endpoint.GetLongestLatency()
+		if latency == 0 || now-silent.ResponseGap.StartTime <= latency+latency/8 {
+			count--
+		}
+	}
+	return count
+}
+
 // stallTrial is the latest step that was repeated to test whether a stall is real.
 type stallTrial struct {
 	world.AgentStep
@@ -71,8 +86,10 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWork
 	for _, route := range run.routes.List() {
 		hasLongGap = hasLongGap || route.ResponseGap.Exceeds(now, route.RunningCount, endpointThreshold)
 	}
+	unansweredCounts := map[*worker]int{}
 	for _, worker := range silentWorkers {
-		hasLongGap = hasLongGap || worker.ResponseGap.Exceeds(now, worker.countStartedCalls(), threshold)
+		unansweredCounts[worker] = run.countUnansweredCalls(now, worker)
+		hasLongGap = hasLongGap || worker.ResponseGap.Exceeds(now, unansweredCounts[worker], threshold)
 	}
 	if !hasLongGap || typicalLatency == 0 {
 		return
@@ -94,7 +111,7 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWork
 				isProbe && endpoint.IsFailing()) && run.routes.HasHealthyRoute()
 		// Because of shiftRotation, a worker's first agents are all slow only by chance.
 		hasNeverSucceeded := worker.lastSuccess.endpoint == nil
-		isWorkerStalled := worker.ResponseGap.Exceeds(now, worker.countStartedCalls(), threshold) &&
+		isWorkerStalled := worker.ResponseGap.Exceeds(now, unansweredCounts[worker], threshold) &&
 			(worker.ResponseGap.IsStalled || (isUnexplained || hasNeverSucceeded) && areWorkersFew && !mayBeQueued)
 		gap := &worker.ResponseGap
 		if isEndpointStalled {

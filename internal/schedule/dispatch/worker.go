@@ -52,6 +52,8 @@ type worker struct {
 	announcedSlotCount int
 	// calls has those whose state isHeld.
 	calls []*call
+	// unreportedCalls occupied a slot when the session ended. It is nil after releaseCallLimits.
+	unreportedCalls []*call
 	// cachedValues has the announced values of the runs that are not added.
 	cachedValues []*pb.CachedValues
 
@@ -78,6 +80,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	if slices.ContainsFunc(dispatcher.runs, func(run *Run) bool { return run.ledger.HasLaterSession(announcement) }) {
 		return false
 	}
+	dispatcher.releaseCallLimits(dispatcher.disconnectedWorkers[id])
 	// A cancel that was meant for the earlier session would abort a call that this one adopts.
 	isForWorker := func(assignment Assignment) bool { return assignment.Worker == id }
 	dispatcher.pending.Cancels = slices.DeleteFunc(dispatcher.pending.Cancels, isForWorker)
@@ -230,6 +233,7 @@ func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID) (*worke
 	if ended.BusySlotCount > 0 {
 		ended.state = sessionDisconnected
 	}
+	dispatcher.retainCallLimits(ended)
 	calls := ended.listCalls()
 	for _, call := range calls {
 		if call.state.isAttached() {
@@ -251,6 +255,7 @@ func (dispatcher *Dispatcher) hasReturned(previous *worker) bool {
 // reportLostCalls reports the calls of an ended session that are still disconnected.
 func (dispatcher *Dispatcher) reportLostCalls(ended *worker, calls []*call) {
 	ended.state = sessionEnded
+	dispatcher.releaseCallLimits(ended)
 	for _, lost := range calls {
 		if lost.state == callDisconnected {
 			if !dispatcher.hasReturned(ended) {

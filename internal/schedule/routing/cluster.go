@@ -8,7 +8,6 @@
 package routing
 
 import (
-	"cmp"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -120,22 +119,6 @@ func (cluster *Cluster) deleteUnusedEndpoints() {
 		}
 	}
 	cluster.applyFixedLimits()
-}
-
-// applyFixedLimits gives each endpoint the lowest Model.CallsPerEndpoint of the tables that set one.
-func (cluster *Cluster) applyFixedLimits() {
-	limits := map[*Endpoint]int32{}
-	for _, table := range cluster.tables {
-		if limit := table.model.GetCallsPerEndpoint(); limit > 0 {
-			for _, route := range table.routes {
-				limits[route.Endpoint] = min(limit, cmp.Or(limits[route.Endpoint], limit))
-			}
-		}
-	}
-	for _, endpoint := range cluster.endpoints {
-		endpoint.controller.FixConcurrency(int(limits[endpoint]))
-		endpoint.limits = endpoint.controller.GetLimits()
-	}
 }
 
 func isLoopbackURL(address string) bool {

@@ -1,16 +1,30 @@
 package routing
 
 import (
+	"strconv"
 	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
+	"outstep/internal/world"
 )
 
 // endpointKey identifies an endpoint. machine is empty unless url is a loopback
 // URL, which names another server on each machine. modelName is model.openai.model: providers
 // set their limits for each model, and gateways send each model to other servers.
-type endpointKey struct{ url, machine, modelName string }
+type endpointKey struct {
+	url, machine, modelName string
+	// occurrence counts the equal URLs before this one in Model.Urls. Workers may give each its own credentials.
+	occurrence int
+}
+
+func (key endpointKey) computeHash() uint64 {
+	identity := key.machine + " " + key.url
+	if key.occurrence > 0 {
+		identity += " " + strconv.Itoa(key.occurrence)
+	}
+	return world.ComputeDigest([]byte(identity))
+}
 
 // Endpoint is one model server. All workers and runs that call it share it.
 type Endpoint struct {
@@ -22,15 +36,18 @@ type Endpoint struct {
 	pool   *workerPool
 	paths  map[*Worker]*path
 	// CallCount counts the calls that occupy a slot. RunningCount leaves out those that wait at their worker.
-	// The caller maintains these four.
+	// The caller maintains these five.
 	CallCount, RunningCount int
-	FirstAttempts           FirstAttempts
+	// DisconnectedCount counts the calls that may still run on workers without a session.
+	DisconnectedCount int
+	FirstAttempts     FirstAttempts
 	// ProgressTime is that of the latest success of a call that started within the window.
 	ProgressTime time.Duration
 
 	controller admission.Controller
 	// limits is the controller's latest result.
-	limits admission.Limits
+	limits     admission.Limits
+	fixedLimit *fixedLimit
 	health
 }
 
@@ -74,7 +91,7 @@ func (endpoint *Endpoint) ImportLimits(now time.Duration, state *pb.EndpointLimi
 // canStartCall reports whether the limits admit a call now, and a worker can take it.
 func (endpoint *Endpoint) canStartCall(now time.Duration, isPrefetch bool) bool {
 	limits := &endpoint.limits
-	if !limits.AdmitsCall(now, endpoint.RunningCount) {
+	if !limits.AdmitsCall(now, endpoint.RunningCount) || !endpoint.fixedLimit.admitsCall() {
 		return false
 	}
 	if isPrefetch {

@@ -7,7 +7,6 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
-	"outstep/internal/world"
 )
 
 // Table has the routes of one run: one for each URL, and for a loopback URL one on each machine.
@@ -18,6 +17,7 @@ type Table struct {
 	// byEndpoint indexes routes.
 	byEndpoint map[*Endpoint]Route
 	version    int32
+	isPaused   bool
 	// cursor is the index of the route whose turn is next.
 	cursor int
 	// These are the result of the latest CheckHealth.
@@ -64,11 +64,14 @@ func (table *Table) addRoutes(host *machine) {
 	if len(urls) == 0 {
 		urls = []string{""} // a planned run has no URL
 	}
+	occurrenceCounts := map[string]int{}
 	for index, address := range urls {
-		if isLoopbackURL(address) != (host != nil) || slices.Index(urls, address) < index {
+		if isLoopbackURL(address) != (host != nil) {
 			continue
 		}
 		key, pool := endpointKey{url: address, modelName: table.model.GetOpenai().GetModel()}, &cluster.pool
+		key.occurrence = occurrenceCounts[address]
+		occurrenceCounts[address]++
 		if host != nil {
 			key.machine, pool = host.name, &host.pool
 		}
@@ -78,7 +81,7 @@ func (table *Table) addRoutes(host *machine) {
 				peer = table.routes[0].controller
 			}
 			cluster.endpoints[key] = &Endpoint{
-				endpointKey: key, Hash: world.ComputeDigest([]byte(key.machine + " " + key.url)),
+				endpointKey: key, Hash: key.computeHash(),
 				shared: pool, pool: &pool.workerPool, controller: cluster.newController(peer),
 			}
 		}
