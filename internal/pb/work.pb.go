@@ -549,8 +549,10 @@ type CallReport struct {
 	IsPathLost bool `protobuf:"varint,17,opt,name=is_path_lost,json=isPathLost,proto3" json:"is_path_lost,omitempty"`
 	// With OUTCOME_REJECTED: the error means either a limit per minute or a quota that only a payment restores.
 	MayBeQuotaExhausted bool `protobuf:"varint,18,opt,name=may_be_quota_exhausted,json=mayBeQuotaExhausted,proto3" json:"may_be_quota_exhausted,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With OUTCOME_INVALID: the reply was discarded only to test whether the server truncates prompts.
+	IsTruncationProbe bool `protobuf:"varint,19,opt,name=is_truncation_probe,json=isTruncationProbe,proto3" json:"is_truncation_probe,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CallReport) Reset() {
@@ -663,6 +665,13 @@ func (x *CallReport) GetIsPathLost() bool {
 func (x *CallReport) GetMayBeQuotaExhausted() bool {
 	if x != nil {
 		return x.MayBeQuotaExhausted
+	}
+	return false
+}
+
+func (x *CallReport) GetIsTruncationProbe() bool {
+	if x != nil {
+		return x.IsTruncationProbe
 	}
 	return false
 }
@@ -1003,7 +1012,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x1b\n" +
-	"\turl_index\x18\b \x01(\x05R\burlIndex\"\x9d\x04\n" +
+	"\turl_index\x18\b \x01(\x05R\burlIndex\"\xcd\x04\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -1021,7 +1030,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"httpStatus\x12 \n" +
 	"\fis_path_lost\x18\x11 \x01(\bR\n" +
 	"isPathLost\x123\n" +
-	"\x16may_be_quota_exhausted\x18\x12 \x01(\bR\x13mayBeQuotaExhausted\x1a8\n" +
+	"\x16may_be_quota_exhausted\x18\x12 \x01(\bR\x13mayBeQuotaExhausted\x12.\n" +
+	"\x13is_truncation_probe\x18\x13 \x01(\bR\x11isTruncationProbe\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

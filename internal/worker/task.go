@@ -228,6 +228,7 @@ func (task *task) buildReport(usage []world.Usage, err error) *pb.CallReport {
 		report.Outcome, report.Error, usage = failure.Outcome, failure.Message, failure.Usage
 		report.Unbilled, report.IsPathLost = failure.Unbilled, failure.IsPathLost
 		report.HttpStatus, report.MayBeQuotaExhausted = int32(failure.Status), failure.MayBeQuotaExhausted
+		report.IsTruncationProbe = failure.IsTruncationProbe
 		if failure.RetryAfter > 0 {
 			report.RetryAfter = durationpb.New(failure.RetryAfter)
 		}

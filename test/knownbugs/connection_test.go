@@ -16,7 +16,6 @@ import (
 
 	"outstep/test/faults/cluster"
 	"outstep/test/fixtures/certificates"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -63,6 +62,6 @@ func TestURLsThatDifferOnlyByTheirKeyAreAllCalled(t *testing.T) {
 	})
 	settings := object{"kind": "http", "urls": []string{model.url + "?key=first-key", model.url + "?key=second-key"}}
 	w.runCommand("run", w.writeScenario("town", buildScenario(buildAgents(8, nil), 5, settings)), "--workers", "1")
-	require.True(knownbug.ExpectFailure(t), hasSecondKey.Load(),
+	require.True(t, hasSecondKey.Load(),
 		"none of %d calls had the second key", model.callCount.Load())
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestReplyToATruncatedPromptIsNotSaved(t *testing.T) {
@@ -30,7 +29,7 @@ func TestReplyToATruncatedPromptIsNotSaved(t *testing.T) {
 			prompt := strings.Repeat("northern lighthouse ", testCase.wordCount/2)
 			settings := model.buildOpenAISettings(object{"prompt": prompt})
 			status := c.runUntilStop("town", buildScenario(buildAgents(2, nil), 5, settings))
-			require.Zero(knownbug.ExpectFailure(t), status.SavedSteps, "saved replies to truncated prompts")
+			require.Zero(t, status.SavedSteps, "saved replies to truncated prompts")
 		})
 	}
 }
@@ -48,7 +47,7 @@ func TestPromptsFullOfNumbersAreNotTakenForTruncated(t *testing.T) {
 	}
 	settings := model.buildOpenAISettings(object{"prompt": "Prices: {{.Agent.Private.prices}}"})
 	status := c.runUntilStop("town", buildScenario(agents, 3, settings.mergeKeys(object{"max_concurrent_calls": 1})))
-	require.NotContains(knownbug.ExpectFailure(t), status.Reason, "truncated")
+	require.NotContains(t, status.Reason, "truncated")
 }
 
 func TestAgentForgetsADestinationThatItReachedInAnIdleStep(t *testing.T) {

@@ -78,3 +78,13 @@ func TestAQuotaErrorOfOneMinuteOrOneURLCausesNoPause(t *testing.T) {
 		}
 	}
 }
+
+func TestATruncationProbeIsNoRefusal(t *testing.T) {
+	fixture := newFixture(t, 1)
+	fixture.addIsolatedAgents(1, nil)
+	for range maxInvalidCount {
+		fixture.sendReport(fixture.takeOneStart(time.Minute),
+			&pb.CallReport{Outcome: pb.Outcome_OUTCOME_INVALID, Error: "probe", IsTruncationProbe: true})
+	}
+	require.Equal(t, "probe", fixture.takeOneStart(time.Minute).PreviousError)
+}

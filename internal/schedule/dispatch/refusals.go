@@ -33,7 +33,7 @@ type pathRefusals struct {
 }
 
 func isRefusal(report *pb.CallReport) bool {
-	return report.GetOutcome() == pb.Outcome_OUTCOME_INVALID ||
+	return report.GetOutcome() == pb.Outcome_OUTCOME_INVALID && !report.GetIsTruncationProbe() ||
 		report.GetOutcome() == pb.Outcome_OUTCOME_FATAL && report.GetHttpStatus() == 0 && !report.MayBeBilled()
 }
 

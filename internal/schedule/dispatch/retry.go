@@ -213,7 +213,7 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 		}
 	case pb.Outcome_OUTCOME_INVALID:
 		retry.keyVariant, retry.previousError = retry.keyVariant+1, report.GetError()
-		if run.isRefusedEverywhere(now, retry, maxInvalidCount) {
+		if isRefusal(report) && run.isRefusedEverywhere(now, retry, maxInvalidCount) {
 			pauseRun(fmt.Sprintf("%d invalid responses", retry.refused.count))
 		}
 	case pb.Outcome_OUTCOME_FATAL:

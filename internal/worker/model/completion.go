@@ -76,6 +76,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 
 func classifyCompletionError(target *endpoint, received response, usage []world.Usage, err error) *Error {
 	failure := classifyBodyError(target, received, usage, err)
+	failure.IsTruncationProbe = errors.Is(err, openai.ErrTruncationProbe)
 	if errors.Is(err, openai.ErrServerSettings) {
 		failure.Outcome = pb.Outcome_OUTCOME_FATAL
 	}

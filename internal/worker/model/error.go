@@ -34,8 +34,8 @@ type Error struct {
 	Unbilled bool
 	// IsPathLost is set if the service's machine stopped acknowledging packets.
 	IsPathLost bool
-	// MayBeQuotaExhausted is that of pb.CallReport.
-	MayBeQuotaExhausted bool
+	// These two are those of pb.CallReport.
+	MayBeQuotaExhausted, IsTruncationProbe bool
 }
 
 func (failure *Error) Error() string { return failure.Message }

@@ -102,6 +102,9 @@ func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts, hist
 	if err := cmp.Or(pending.checkPromptLength(tokens, history), pending.checkReplyLength(&saved)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrServerSettings, err)
 	}
+	if err := pending.checkContextLimit(int64(tokens.Prompt), history); err != nil {
+		return nil, err
+	}
 	adapter := pending.adapter
 	action, err := adapter.parseFinishedReply(&saved, choice.Message.Refusal)
 	if err != nil {

@@ -32,7 +32,7 @@ type streak struct {
 	changeCount int
 }
 
-// addPrompt reports whether tokenCount is that of a plateau. length is a tokenBounds.min.
+// addPrompt reports whether tokenCount is that of a plateau. length is a tokenBounds.length.
 func (detector *plateauDetector) addPrompt(length, tokenCount int64) bool {
 	detector.updateLengths(length, tokenCount)
 	isStreak := detector.streak.addPrompt(length, tokenCount)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
@@ -112,6 +113,7 @@ type PendingStep struct {
 	promptBounds tokenBounds
 	// rejectedCount is the number of earlier replies in the series of this attempt.
 	rejectedCount int
+	probe         truncationProbe
 }
 
 // BuildRequest returns the body of the completion request, which depends only on
@@ -129,10 +131,15 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	if err != nil {
 		return nil, nil, err
 	}
-	rejectedCount, cause := parseReplyError(previousError)
+	probe := parseProbeError(previousError)
+	rejectedCount, cause := parseReplyError(probe.previousError)
+	if len(cause) > maxCauseBytes && adapter.settings.GetRevision() >= 2 {
+		cause = strings.ToValidUTF8(cause[:maxCauseBytes], "")
+	}
 	if rejectedCount > 0 {
 		userText += "\n\nYour previous reply was rejected: " + cause
 	}
+	userText += probe.getPadding()
 	fields := completionRequest{FixedFields: adapter.fixedFields}
 	if role := getSystemRole(adapter.settings); role == "user" {
 		// Chat templates without a system role also demand that the roles alternate.
@@ -147,5 +154,5 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	}
 	body, err := json.Marshal(fields, jsonOptions)
 	promptBounds := computeTokenBounds(systemText, userText)
-	return body, &PendingStep{adapter, request.Step, state, promptBounds, rejectedCount}, err
+	return body, &PendingStep{adapter, request.Step, state, promptBounds, rejectedCount, probe}, err
 }

@@ -21,7 +21,11 @@ const (
 const maxTokensPerLetter = 1.0 / 3
 
 // tokenBounds is the inclusive range in which every tokenizer's count for some text is expected.
-type tokenBounds struct{ min, max int64 }
+type tokenBounds struct {
+	min, max int64
+	// length is min without its cap. Unlike the cap, it does not vary with the width of words and numbers.
+	length int64
+}
 
 // computeTokenBounds caps the lower bound at the estimate from characters, which servers without a tokenizer report.
 func computeTokenBounds(texts ...string) tokenBounds {
@@ -39,7 +43,7 @@ func computeTokenBounds(texts ...string) tokenBounds {
 			}
 		}
 	}
-	return tokenBounds{int64(min(minCount, characterCount*minTokensPerCharacter)), int64(maxCount)}
+	return tokenBounds{int64(min(minCount, characterCount*minTokensPerCharacter)), int64(maxCount), int64(minCount)}
 }
 
 // countMinTokens takes text without whitespace. Tokenizers split at whitespace before they merge, and

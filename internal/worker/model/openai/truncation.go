@@ -43,6 +43,8 @@ type PromptHistory struct {
 	// response that only that convention explains. Until then, a count must be too low under both.
 	hasIncludedCache, hasOmittedCache bool
 	plateau                           plateauDetector
+	// highestCount is a lower bound of the context length.
+	highestCount int64
 }
 
 func (history *PromptHistory) checkCount(tokens tokenCounts, bounds tokenBounds) error {
@@ -63,7 +65,7 @@ func (history *PromptHistory) checkCount(tokens tokenCounts, bounds tokenBounds)
 	if count < minPlateauTokens || int64(tokens.Prompt) > bounds.max {
 		return nil
 	}
-	isPlateau := history.plateau.addPrompt(bounds.min, count)
+	isPlateau := history.plateau.addPrompt(bounds.length, count)
 	if isPlateau {
 		return fmt.Errorf("it truncated the prompt: usage.prompt_tokens is %d for all of the longest prompts, "+
 			"although their lengths differ (a fork can leave out the saved steps with that count in their output); %s",

@@ -55,6 +55,7 @@ func TestBuildResponse_RefusesATokenCountThatStopsGrowingWithThePrompt(t *testin
 func TestBuildResponse_AcceptsEqualTokenCountsThatNoTruncationExplains(t *testing.T) {
 	adapter := newTestAdapter(t, "{{.Agent.Private.diary}}")
 	var equalLengths, fixedCharge PromptHistory
+	equalLengths.updateHighestCount(2048 + probeWordCount) // the result of a probe
 	for index := range 20 {
 		require.NoError(t, completePrompt(t, adapter, &equalLengths, 1020+index%3, 2048))
 		require.NoError(t, completePrompt(t, adapter, &fixedCharge, 100+10*index, 1000))
@@ -84,7 +85,7 @@ func TestPlateauDetector_RaisesNoAlarmForATokenizerWithNoise(t *testing.T) {
 func checkUsage(history *PromptHistory, wordCount, promptCount, cachedCount int64) error {
 	usage := fmt.Appendf(nil, `{"prompt_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}}`,
 		promptCount, cachedCount)
-	return history.checkCount(parseUsage(usage, nil), tokenBounds{wordCount, 2 * wordCount})
+	return history.checkCount(parseUsage(usage, nil), tokenBounds{wordCount, 2 * wordCount, wordCount})
 }
 
 func TestPromptHistory_AcceptsAServerThatOmitsCachedTokens(t *testing.T) {
@@ -118,4 +119,12 @@ func TestPromptHistory_RefusesOneCountForPromptsOfNearlyEqualLength(t *testing.T
 		require.NoError(t, checkUsage(&placeholder, 100+10*index, 200, 0))
 	}
 	require.ErrorContains(t, err, "is 2048 for all of the longest prompts")
+}
+
+func TestPromptHistory_AcceptsOneCountForNumbersOfDifferentWidths(t *testing.T) {
+	var history PromptHistory
+	for longCount := range 300 {
+		bounds := computeTokenBounds(strings.Repeat("120 ", longCount) + strings.Repeat("45 ", 400-longCount))
+		require.NoError(t, history.checkCount(parseUsage([]byte(`{"prompt_tokens":800}`), nil), bounds))
+	}
 }
