@@ -34,6 +34,19 @@ func TestReplyToATruncatedPromptIsNotSaved(t *testing.T) {
 	}
 }
 
+func TestPromptsThatHaveExactlyAContextSizeCauseNoPause(t *testing.T) {
+	const agentCount, stepCount = 8, 5
+	c := startServers(t, cluster.Config{})
+	c.StartWorkers(3)
+	model := startModel(t, func(call *modelCall) any {
+		return buildSilentCompletion(buildTokenUsage(len(strings.Fields(call.getPrompt()))+548, 5))
+	})
+	settings := model.buildOpenAISettings(object{"prompt": strings.Repeat("lighthouse ", 1500)})
+	status := c.runUntilStop("town", buildScenario(buildAgents(agentCount, nil), stepCount, settings))
+	require.EqualValues(t, agentCount*stepCount, status.SavedSteps, status.Reason)
+	t.Logf("%d calls", model.callCount.Load())
+}
+
 func TestPromptsFullOfNumbersAreNotTakenForTruncated(t *testing.T) {
 	const numberCount = 400
 	c := startCluster(t)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -128,6 +129,9 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 			run.description = describeRun(entry)
 			run.schedule.SetModel(entry.GetSpec().GetModel())
 			run.schedule.SetReruns(entry.GetReruns())
+			if !haveEqualCallLimitsAndURLs(previous.GetSpec().GetModel(), entry.GetSpec().GetModel()) {
+				core.afterBarrier(func() {}) // Workers return the tasks that were prefetched under the previous ones.
+			}
 			if isHeld {
 				core.endModelChange(run)
 			}
@@ -135,6 +139,14 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 		}
 	})
 	sendReply(Reply{Request: event.Request, Run: entry})
+}
+
+func haveEqualCallLimitsAndURLs(first, second *pb.Model) bool {
+	return first.GetMaxConcurrentCalls() == second.GetMaxConcurrentCalls() &&
+		first.GetMaxCallsPerSecond() == second.GetMaxCallsPerSecond() &&
+		first.GetCallsPerEndpoint() == second.GetCallsPerEndpoint() &&
+		maps.Equal(first.GetMaxUsagePerSecond(), second.GetMaxUsagePerSecond()) &&
+		slices.Equal(first.GetUrls(), second.GetUrls())
 }
 
 // endModelChange removes the hold of holdForModelChange once every shard would reveal a rollback of shard 0 that loses

@@ -59,3 +59,22 @@ func TestModelChangeCoversEveryCallOfThePreviousModel(t *testing.T) {
 	require.EqualValues(t, 2, f.entry.GetModelChanges()[0].GetMaxStep())
 	require.Equal(t, listBothSteps(4), f.listCalledSteps())
 }
+
+func TestNewCallLimitsAndURLsRecallPrefetchedTasks(t *testing.T) {
+	for _, model := range []*pb.Model{
+		{MaxConcurrentCalls: 1}, {MaxCallsPerSecond: 1}, {CallsPerEndpoint: 1},
+		{MaxUsagePerSecond: map[string]float64{"tokens": 1}}, {Urls: []string{"http://a.invalid"}},
+	} {
+		f := newFixture(t)
+		f.startCore()
+		f.openSession(1)
+		for range 2 {
+			f.handleEvents(UpdateRequested{Run: runUID, Edit: func(entry *pb.Run) error {
+				entry.Spec.Model = model
+				return nil
+			}})
+			require.NoError(t, f.takeReply().Err)
+			require.EqualValues(t, 1, f.sent.Barrier, model)
+		}
+	}
+}

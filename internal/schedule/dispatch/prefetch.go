@@ -76,13 +76,3 @@ func (dispatcher *Dispatcher) endWait(now time.Duration, started *call) {
 	started.startTime, started.isWaiting = now, false
 	started.endpoint.RunningCount++
 }
-
-// HasWaitingTasks reports whether a worker holds a prefetched task of the run.
-func (run *Run) HasWaitingTasks() bool {
-	for _, worker := range run.dispatcher.workers {
-		if slices.ContainsFunc(worker.waiting, func(waiting *call) bool { return waiting.run == run }) {
-			return true
-		}
-	}
-	return false
-}
