@@ -1,0 +1,27 @@
+# Replies to mildly truncated prompts were saved
+
+**Found by** a model tester of model calls.
+
+**Symptom.** A server cut prompts of 2,370 tokens to 2,048. All 600 replies were saved, and `verify` passed. Reported cached tokens hid
+larger cuts too.
+
+**Cause.** The count was above the number of words, and the prompts had too few lengths for a plateau. One response cannot tell this
+from an honest prompt of 2,048 tokens.
+
+**Fix.** From revision 2, a count that is a usual context size, and the highest that the worker has seen at that URL, is tested. The next attempt
+adds 16 words. If the count stays, the run pauses. Otherwise a third attempt repeats the original request, so no record depends on the test.
+
+| Option, rejected by reasoning | Reason |
+| --- | --- |
+| Pause at such a count | Honest prompts have that length now and then. |
+| Probe within the attempt | Budgets and limits would not count that call. |
+| Save the padded prompt's reply | The record would depend on what its worker had seen before. |
+| Keep the state in the worker | A retry goes to another worker, which would suspect it again. |
+
+**Cost.** Two more calls for each suspected honest prompt, until its worker has seen a higher count. They count toward budgets.
+`CallReport.is_truncation_probe` keeps them from counting against a step, worker or URL. A prompt quotes at most 800 bytes of a reply's error.
+
+**Remaining.** Revisions 0 and 1, a context that is no multiple of 1,000 or 1,024, and one that is lowered during a run have only the earlier checks.
+Among URLs with different contexts, a cut of under 50 tokens can pass.
+
+**Tests.** `TestReplyToATruncatedPromptIsNotSaved`, `TestPromptsThatHaveExactlyAContextSizeCauseNoPause` and `internal/worker/model/probe_test.go`.
