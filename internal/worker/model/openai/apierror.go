@@ -101,11 +101,13 @@ func parseErrorFields(fields map[string]any) *APIError {
 	return apiError
 }
 
+const unparsedReplyCause = "the server could not parse it"
+
 // ExplainRefusal returns the text to put before the description of a refused request, or "". For a
 // request field that body names, it names the setting that removes the field.
 func ExplainRefusal(body []byte) string {
 	if unparsedReplyPattern.Match(body) {
-		return replyErrorPrefix + "the server could not parse it: "
+		return replyErrorPrefix + unparsedReplyCause + ": "
 	}
 	for _, hint := range settingHints {
 		if hint.pattern.Match(body) {

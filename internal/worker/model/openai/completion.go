@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -25,6 +26,9 @@ var ErrServerSettings = errors.New("the server's settings do not suit the run")
 
 // finishedReasons are the values of finish_reason, in lower case, of a reply that the model ended itself.
 var finishedReasons = []string{"stop", "eos", "eos_token", "end_turn", "stop_sequence"}
+
+// serverFaultPattern matches a finish_reason that the request did not cause, so the retry must send the same request.
+var serverFaultPattern = regexp.MustCompile(`(?i)abort|cancel|error|insufficient_system_resource|overload|timeout`)
 
 // output is a record's output. It omits the completion's id and time, so a deterministic model gives identical records.
 type output struct {
@@ -91,6 +95,9 @@ func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts, hist
 	if len(choice.Error) > 0 {
 		// Generation had begun, so the call may be billed whatever the error's code.
 		return nil, &APIError{Message: parseErrorFields(choice.Error).Message, Status: 500}
+	}
+	if pending.adapter.settings.GetRevision() >= 2 && serverFaultPattern.MatchString(choice.FinishReason) {
+		return nil, &APIError{Message: fmt.Sprintf("reply with finish_reason %.64q", choice.FinishReason), Status: 500}
 	}
 	content, reasoning, err := parseContent(choice.Message.Content)
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
@@ -133,11 +132,8 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	}
 	probe := parseProbeError(previousError)
 	rejectedCount, cause := parseReplyError(probe.previousError)
-	if len(cause) > maxCauseBytes && adapter.settings.GetRevision() >= 2 {
-		cause = strings.ToValidUTF8(cause[:maxCauseBytes], "")
-	}
 	if rejectedCount > 0 {
-		userText += "\n\nYour previous reply was rejected: " + cause
+		userText += "\n\nYour previous reply was rejected: " + adapter.formatCause(cause)
 	}
 	userText += probe.getPadding()
 	fields := completionRequest{FixedFields: adapter.fixedFields}

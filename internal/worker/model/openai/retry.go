@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -37,6 +38,18 @@ func (pending *PendingStep) NumberError(message string, isCausedByReply bool) st
 		return replyErrorPrefix + cause
 	default:
 		return fmt.Sprintf("reply %d: %s", pending.rejectedCount+1, cause)
+	}
+}
+
+// formatCause returns the part of a rejected reply's error that the next prompt quotes.
+func (adapter *Adapter) formatCause(cause string) string {
+	switch {
+	case adapter.settings.GetRevision() < 2:
+		return cause
+	case strings.HasPrefix(cause, unparsedReplyCause): // The rest names the URL.
+		return unparsedReplyCause
+	default:
+		return strings.ToValidUTF8(cause[:min(len(cause), maxCauseBytes)], "")
 	}
 }
 

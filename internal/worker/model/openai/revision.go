@@ -16,6 +16,7 @@ import (
 //	2: The retry of a rejected reply has a seed. Templates use compareUnambiguously, isEqualByValue and
 //	   printChecked. More labels mark a draft. Silence leaves public unchanged. Excess initial memories are refused.
 //	   Agents walk as moveAlongRay describes, and no prompt or edit revives a reached destination.
+//	   Truncation is tested as probe.go describes. No fault of a server and no URL changes a retry's request.
 const LatestRevision = 2
 
 // DependsOnRevision reports whether an earlier revision may allow the scenario that err refuses.
