@@ -29,7 +29,7 @@ func TestBuildResponse_RefusesATokenCountThatStopsGrowingWithThePrompt(t *testin
 	for _, test := range []struct{ contextTokens, keptTokens, expectedCount int }{
 		{2048, 2048, 4}, {3000, 2744, 5}, {4096, 2500, 5},
 	} {
-		var history PromptHistory
+		history := PromptHistory{highestCount: 8192} // After the context was lowered, no probe reveals it.
 		var err error
 		wordCount, truncatedCount := 500, 0
 		for ; err == nil && truncatedCount < 20; wordCount += 10 {
