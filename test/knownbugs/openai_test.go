@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
+	"outstep/test/fixtures/knownbug"
 )
 
 func TestReplyToATruncatedPromptIsNotSaved(t *testing.T) {
