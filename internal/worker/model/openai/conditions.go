@@ -111,8 +111,9 @@ func compareValues(first, second any) (int, error) {
 }
 
 var (
-	// quantityPattern matches all but the letters before a text's first digit.
-	quantityPattern = regexp.MustCompile(`(?s)\d.*|\PL`)
+	// quantityPattern matches all but the letters before a text's first digit or date.
+	quantityPattern = regexp.MustCompile(
+		`(?is)(\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(r?uary|ch|il|e|y|ust|t|t?ember|ober)?\W+)?\d.*|\PL`)
 	// unorderedPattern matches the notations whose digits do not ascend with their value: a negative amount, a
 	// fraction, a date that ends with its year, an exponent, and a time of a 12-hour clock.
 	unorderedPattern = regexp.MustCompile(`(?i)^(\D*[^\pL\d])?[-−–(]\D{0,4}\d|\d-$|^\D*\d{1,3}/\d|` +

@@ -40,8 +40,9 @@ var (
 	// draftPhrasePattern matches a last line that introduces a draft in several words, unless it has finalPattern.
 	draftPhrasePattern = regexp.MustCompile(
 		`(?i)\b(?:drafts?|examples?|for instance|e\.g|tentative(?:ly)?|preliminary|first (?:attempt|idea|try))\b` +
-			`[^\n]*[:：]\PL*\z`)
-	finalPattern = regexp.MustCompile(`(?i)\bfinal (?:action|answer|reply|response|version|json)\PL*\z`)
+			`(?:[^\n]*[:：])?\PL*\z`)
+	finalPattern    = regexp.MustCompile(`(?i)\bfinal (?:action|answer|reply|response|version|json)\PL*\z`)
+	negationPattern = regexp.MustCompile(`(?i)\bnot\b|n['’]t\b`)
 	// withdrawalPattern matches a line that takes back what precedes it.
 	withdrawalPattern = regexp.MustCompile(
 		`(?im)^\PL*(?:(?:(?:but )?wait|no|hmm+)\s*[,.!…—]|actually\b|on second thought|` +
@@ -188,7 +189,8 @@ func checkProse(before, after string, format replyFormat) error {
 		return fmt.Errorf("the JSON object is labeled %.64q, so it may not be the final action", label[1])
 	}
 	if phrase := draftPhrasePattern.FindString(before); format.revision >= 2 &&
-		(phrase != "" && !finalPattern.MatchString(phrase) || withdrawalPattern.MatchString(after)) {
+		(phrase != "" && (!finalPattern.MatchString(phrase) || negationPattern.MatchString(phrase)) ||
+			withdrawalPattern.MatchString(after)) {
 		return errors.New("the text around the JSON object suggests a draft; reply with only the final action")
 	}
 	if continuationPattern.MatchString(after) || lastWordPattern.MatchString(before) && wordPattern.MatchString(after) {

@@ -15,7 +15,7 @@ func TestTemplate_OrdersTextsWithNumbersOnlyInOneAscendingNotation(t *testing.T)
 	for _, operands := range []string{
 		`"950,000" "1,200,000"`, `"$900" "$1,000"`, `"-5%" "-3%"`, `"-$5" "-$3"`, `"(50)" "(30)"`, `"900 m" "1 km"`,
 		`"12/31/2030" "01/01/2031"`, `"31.01.30" "01.02.30"`, `"12:30 PM" "01:00 PM"`, `"1/3" "1/2"`, `"5k" "2M"`,
-		`"May 9, 2030" "May 1, 2031"`,
+		`"May 9, 2030" "May 1, 2031"`, `"Dec 31, 2030" "January 1, 2029"`,
 	} {
 		_, err := renderPrompt(t, "{{lt "+operands+"}}")
 		assert.ErrorIs(t, err, ErrAmbiguousText, operands)
@@ -96,7 +96,8 @@ func TestReply_DraftInSeveralWordsOrWithdrawnIsRefused(t *testing.T) {
 	for prose, isAccepted := range map[[2]string]bool{
 		{"First draft:\n", ""}: false, {"**Draft reply:** ", ""}: false, {"I could greet. For example:\n", ""}: false,
 		{"", "\nWait, that is rude."}: false, {"", "\nActually I stay silent."}: false,
-		{"Draft (not final):\n", ""}:              false,
+		{"Draft (not final):\n", ""}: false,
+		{"## First draft\n", ""}:     false, {"An example, not my final answer:\n", ""}: false,
 		{"After a draft, my final action:\n", ""}: true, {"My action:\n", "\nNo one is near."}: true,
 	} {
 		_, err := parseReply(prose[0]+`{"say":"hi"}`+prose[1], format)
