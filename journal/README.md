@@ -123,37 +123,60 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [One bad sector discarded all later entries of a Raft log](bug-bad-sector-discarded-later-log-entries.md)
 - [A briefly absent CA file broke the link to a new server until a restart](bug-ca-file-read-again.md)
 - [Calls started after a pause had returned, if only the server saw the connection close](bug-call-after-pause.md)
+- [Many cheap calls admitted a full window of expensive ones](bug-cheap-calls-admitted-expensive-ones.md)
 - [A repeated, delayed or abandoned control request overrode a later one](bug-control-requests-had-no-order.md)
+- [A crash-looping server canceled its own healing at every start](bug-crash-loop-canceled-healing.md)
 - [Agents files gained carriage returns, lost rows or gained a header as an agent](bug-csv-row-boundaries.md)
 - [One flipped bit on the only survivor made every run unreadable](bug-damaged-survivor-blocks-quorum.md)
+- [The dashboard's controls, lists and figures disagreed with the run](bug-dashboard-controls-and-lists-were-wrong.md)
+- [An open dashboard sent the token to the next owner of its port](bug-dashboard-sent-token-to-next-port-owner.md)
+- [The dashboard showed an old status as current](bug-dashboard-showed-an-old-status.md)
+- [The dashboard showed one agent's values under another's name](bug-dashboard-showed-another-agents-values.md)
 - [One dead model URL stopped a crowd although another was healthy](bug-dead-url-stops-crowd.md)
+- [A repeated delete removed the next run of that name](bug-deletion-forgets-request-ids.md)
+- [Pages of the documentation contradicted each other](bug-documents-contradicted-each-other.md)
 - [An object under "First draft:" was saved as the action](bug-draft-saved-as-action.md)
 - [Echoed credentials reached records, the status and backups](bug-echoed-credentials.md)
+- [Emptied founders created a second cluster that denied saved records](bug-emptied-founders-denied-saved-records.md)
 - [An emptied server counted as a voter, so the status was healthy without redundancy](bug-emptied-server-counted-as-a-voter.md)
 - [An export reported a rewind that did not happen](bug-export-reports-false-rewind.md)
 - [Two exports of a stopped data directory deadlocked](bug-exports-deadlock.md)
+- [A failover made replies without usage free](bug-failover-made-replies-free.md)
+- [A billed failure that reported another usage name was free](bug-failure-with-other-usage-was-free.md)
 - [A flipped bit in the last log frame was taken for a torn write](bug-flipped-last-frame-taken-for-a-torn-write.md)
 - [An existing fork accepted another origin, and refused its own after that id was reused](bug-fork-accepts-other-origin.md)
 - [A fork answered zero for totals that it did not have](bug-fork-totals-are-zero.md)
 - [A stale server and two empty disks founded an old history](bug-founding-from-a-stale-map.md)
 - [A gRPC request without the token took gigabytes of memory](bug-grpc-message-before-token.md)
+- [Hedging counted the wrong call's usage](bug-hedge-usage-of-wrong-call.md)
 - [Initial memories beyond max_memories were silently dropped](bug-initial-memories-dropped.md)
 - [input printed a body that was never sent](bug-input-of-openai-run.md)
 - [A key after # or ; in a model URL was stored and served](bug-key-after-separator.md)
+- [A keyed edit that repeated its id was refused](bug-keyed-edit-with-an-id-was-refused.md)
 - [A lagging replica served a fork without most of its carried messages](bug-lagging-replica-omits-carried-messages.md)
 - [The only worker stayed suspended](bug-last-worker-stays-suspended.md)
+- [Prefetched tasks and a second model name exceeded the limits on calls](bug-limits-ignored-prefetching-and-model-names.md)
+- [Lowering the maximum cost repriced earlier calls](bug-lower-maximum-repriced-calls.md)
 - [Lowering the budget of hedging or prediction had no effect](bug-lowered-speculation-budget.md)
 - [Maps omitted the room of every idle agent, and the live map all rooms](bug-maps-omit-rooms.md)
 - [Flips in different tables of the message index were never repaired](bug-message-index-never-repaired.md)
+- [Replies to mildly truncated prompts were saved](bug-mildly-truncated-prompts.md)
 - [A file with the content of another stopped the server at every start](bug-misdirected-file-stops-server.md)
+- [A misspelled query parameter was ignored](bug-misspelled-query-parameter-was-ignored.md)
+- [Prompts full of numbers paused a run as truncated](bug-numbers-taken-for-truncation.md)
+- [A stricter rule for credentials refused older backups](bug-older-backup-refused.md)
 - [One URL that answered 404, or one misconfigured worker, paused the run](bug-one-bad-worker-or-url-pauses-run.md)
 - [One request to stop `outstep run` abandoned the calls in flight](bug-one-sigterm-abandoned-calls.md)
 - [The value of an ordinary header became redacted in saved speech](bug-ordinary-header-redacted.md)
 - [A model outage was blamed on one step, and the run stayed paused](bug-outage-blamed-on-step.md)
+- [Paid calls that omitted the budget's name counted as free](bug-paid-calls-without-usage-were-free.md)
 - [Filters on a Parquet export returned no rows](bug-parquet-page-index.md)
 - [A pause step let hedges spend the budget of later steps](bug-pause-step-budget-surplus.md)
+- [A paused run's calls_per_endpoint throttled the other runs](bug-paused-run-kept-endpoint-limit.md)
 - [plan was far too low with other agents, a late fork or a replaced model](bug-plan-from-wrong-steps.md)
 - [plan cached too many tokens, charged some twice and multiplied the initial size](bug-plan-totals.md)
+- [One prediction scan stopped every run for seconds](bug-prediction-scan-stalled-all-runs.md)
+- [Prefetched tasks counted as unanswered calls](bug-prefetched-tasks-count-as-hung.md)
 - [Behind a proxy, the connection timeout did not apply](bug-proxy-connect-timeout.md)
 - [assert_step_is_pure passed steps that read the clock](bug-purity-check-misses-clock.md)
 - [SIGTERM canceled Python calls that were joined through another process](bug-python-drain-cancels-joined-call.md)
@@ -164,25 +187,37 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A replaced Python process ran changed code beside the old](bug-python-replacement-runs-new-code.md)
 - [An OpenAI agent walked back to a destination that it had reached](bug-reached-destination-revived.md)
 - [Exports, scans, reads and backups joined two histories across a rollback](bug-reads-join-two-histories.md)
+- [`cluster recover` excluded servers that held later steps](bug-recovery-excluded-servers-with-later-steps.md)
+- [`cluster recover` on a copy of a cluster removed servers from the original](bug-recovery-of-a-copy-removed-original-servers.md)
 - [A relay that knew no leader held its workers' records forever](bug-relay-without-leader.md)
 - [Commands, workers and servers of different releases ignored each other's new fields](bug-releases-ignore-new-fields.md)
+- [Removed servers that booted again served an old history](bug-removed-servers-served-an-old-history.md)
 - [A replica that was repaired from a wrong peer helped to outvote the correct one](bug-repair-outvotes-correct-replica.md)
 - [verify --rerun reported a correct record as different after a model change](bug-rerun-before-model-change.md)
 - [verify --rerun ignored calls_per_endpoint](bug-rerun-ignores-endpoint-limit.md)
+- [`verify --rerun` passed a usage budget by up to 63 calls](bug-rerun-passed-budget.md)
+- [A reset worker connection let a run exceed its limits on concurrent calls](bug-reset-connection-exceeded-limits.md)
 - [A restart forgot that a store was invalid or damaged](bug-restart-forgets-corruption.md)
 - [A replica whose files were restored from an older copy still voted](bug-restored-log-voted.md)
 - [A resubmission silently removed two limits](bug-resubmission-drops-limits.md)
 - [One URL's Retry-After delayed steps at all URLs, even after its removal](bug-retry-after-applies-to-other-urls.md)
+- [A retry's `Idempotency-Key` changed at a failover, and stayed after a refused reply](bug-retry-idempotency-key.md)
 - [Reuse copied "Not delivered" for an agent that the fork had added](bug-reuse-copies-bounce.md)
 - [Reuse missed agents that follow an adjacent id, in a fork that shifts the indexes](bug-reuse-misses-adjacent-follows.md)
 - [Reuse skipped the leading steps of a canceled or interrupted origin](bug-reuse-skips-stopped-origin.md)
 - [A server restart turned a fork's reuse into calls](bug-reuse-stops-at-election.md)
+- [A disk that had returned to a block-level snapshot still voted](bug-reverted-disk-voted.md)
 - [A rollback of shard 0 lost a model change unnoticed](bug-rollback-lost-a-model-change.md)
 - [A rolled-back catalog made the coordinator delete a run from intact shards](bug-rolled-back-catalog-dropped-a-run.md)
 - [A scrub found no corruption in a store that could not be opened again](bug-scrub-misses-manifest.md)
 - [One 4xx made an OpenAI run differ from lockstep](bug-seed-lost-after-refusal.md)
+- [A reply that the server aborted changed the retry's seed and prompt](bug-server-abort-changed-retry.md)
 - [--set replaced a list with a mapping, and kept a key set to null](bug-set-replaces-list.md)
 - [Every silent OpenAI agent with a neighbor got an extra call](bug-silent-agents-wake-neighbors.md)
+- [A slow run made a fast run's healthy calls be canceled and repeated](bug-slow-run-canceled-calls-of-fast-run.md)
+- [A worker on a slow link started calls for seconds after a pause had returned](bug-slow-worker-calls-after-pause.md)
+- [After a failover, one worker on a slow link stopped the run](bug-slow-worker-stops-run.md)
+- [A spent quota with a long Retry-After never paused the run](bug-spent-quota-with-long-retry-after.md)
 - [A repaired file was reported as damaged again](bug-stale-damage-report.md)
 - [Uploads through a frozen server blocked every large submission and restore](bug-stalled-uploads-kept-their-permits.md)
 - [A brief read error at startup halted an intact store until the next restart](bug-startup-read-error-halts-store.md)
@@ -192,12 +227,22 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [The template check skipped everything after an index beyond its sample](bug-template-check-stops-early.md)
 - [Templates misordered amounts, took 1 for false and sent printf errors](bug-template-comparisons.md)
 - [Templates counted the bytes of a list, and took the id 7 for other than 7.0](bug-template-reads-bytes.md)
-- [Five tests failed when the machine was slow](bug-timing-assumptions-in-tests.md)
+- [Six tests failed when the machine was slow](bug-timing-assumptions-in-tests.md)
 - [A replica with a truncated or missing log segment still voted](bug-truncated-log-voted.md)
+- [A run whose model had never answered took a neighbor's slots](bug-unanswered-run-exceeds-its-share.md)
+- [A server that accepted no connection counted as up](bug-unreachable-server-counted-as-up.md)
 - [Requests without the token held every HTTP socket](bug-unsent-body-holds-sockets.md)
 - [Refused TLS handshakes and early 429s counted as billed](bug-unsent-calls-billed.md)
 - [A truncated or contradictory backup looked complete](bug-unusable-backup-looks-complete.md)
 - [A restore that did not fit filled the disks and stopped the servers](bug-upload-filled-the-disks.md)
+- [An upload filled the disk of a server that was down meanwhile](bug-upload-fills-absent-server.md)
+- [The model's URL entered the prompt of a retry](bug-url-in-retry-prompt.md)
+- [Only the first of several URLs that differed by their key was called](bug-urls-that-differ-by-key.md)
+- [Usage names beyond 256 were left out of the totals](bug-usage-names-dropped.md)
+- [Replies without usage were free under `max_usage_per_second`](bug-usage-rate-ignored-unreported-replies.md)
+- [Waiting reads below their limit exhausted memory or CPU](bug-waiting-reads-exhausted-a-server.md)
 - [OpenAI agents walked at half speed or far off their line](bug-walk-not-straight.md)
 - [One worker that could not open new connections stopped the run](bug-worker-without-new-connections.md)
+- [A replica served a changed value under valid block checksums](bug-wrong-value-is-served.md)
 - [A scenario value such as #ff0000 or >5 was silently dropped](bug-yaml-drops-values.md)
+- [One zone held a shard's majority in a healthy cluster](bug-zone-held-a-majority.md)
