@@ -58,6 +58,8 @@ var plantedBugs = []plantedBug{
 	{
 		plantBug("vote_from_empty_disk",
 			insertAfter("storage/consensus", "local.go", "drawRaftID() uint64 {", "if true { return r.nodeID }"),
+			insertAfter("storage/consensus", "api.go", "isContradictedBy(last position) bool {",
+				"if true { return false }"),
 			insertAfter("storage/consensus", "admission.go", "validatePeer(peer *peer) pb.Admission {",
 				"if true { return admissionGranted }")),
 		"empty_disk_without_leader", getPlaza(oneOnThree), history.Durability,
