@@ -155,10 +155,11 @@ func TestADeadServerIsHealedAndCanBeDecommissioned(t *testing.T) {
 	cluster := startElasticCluster(t, 4, nil, "--healing-delay", "3s")
 	finishRun := cluster.startRun(2)
 	cluster.killServers(2)
-	cluster.waitForStatus(1, "degraded", "server 2 is down", "Survives +1 more failure", " 1,3,4 +- ")
+	cluster.waitForStatus(1, "degraded", "server 2 is down", "Survives +1 more failure", " 1,3,4 +- ",
+		"zone-1.* majority") // Servers 1 and 4 share that zone, which is the second problem.
 	_, metrics := fetchURL(t, http.DefaultTransport, "http://"+cluster.addresses[1]+"/metrics", nil)
 	for _, sample := range []string{
-		"problems 1", "tolerated_failures 1", "moving_shards 0", `server_up{server="2"} 0`, `server_up{server="4"} 1`,
+		"problems 2", "tolerated_failures 1", "moving_shards 0", `server_up{server="2"} 0`, `server_up{server="4"} 1`,
 	} {
 		require.Contains(t, metrics, "\noutstep_cluster_"+sample+"\n")
 	}
