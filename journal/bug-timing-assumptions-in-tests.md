@@ -1,4 +1,4 @@
-# Six tests failed when the machine was slow
+# Seven tests failed intermittently
 
 **Found.** A model tester of the test suite saw `make race` fail on unchanged code, and reproduced each failure with an injected delay.
 
@@ -17,6 +17,9 @@ moved. It now waits for all 90 sessions, with 20 on each of two servers.
 
 **A sixth.** `TestTheSlurmScriptContinuesWithinTheBudgetAfterAJobDies` failed once on a port in use. It waited only for the killed job's
 shell, and now also for its servers' ports.
+
+**A seventh.** `TestARunWithABrokenBackendLeavesTheSlotsToAnother` used a closed port as its refusing backend. Another test's model once
+got that port and answered, which failed both tests. The port is now reserved.
 
 **Remaining.** The tests of `internal/worker` and `internal/rpc/routing` use real leases of 2 s and real probe timeouts, and can fail
 on a machine that starves them for that long.

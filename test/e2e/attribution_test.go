@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,8 +23,7 @@ func TestARunWithABrokenBackendLeavesTheSlotsToAnother(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		respondIdle(call)
 	})
-	closed := httptest.NewServer(nil)
-	closed.Close()
+	closedURL := "http://" + reserveAddress(t)
 	cluster.submitRun(t, healthy.writeScenario(t, 100_000, buildAgentLines(100)...))
 	logRate := func(name string) {
 		const callCount = 2000
@@ -35,7 +33,7 @@ func TestARunWithABrokenBackendLeavesTheSlotsToAnother(t *testing.T) {
 	}
 	healthy.waitForCalls(t, 500)
 	logRate("alone")
-	for name, broken := range map[string]*mockModel{"refusing": {url: closed.URL}, "hanging": hanging, "500": failing} {
+	for name, broken := range map[string]*mockModel{"refusing": {url: closedURL}, "hanging": hanging, "500": failing} {
 		brokenRun := cluster.submitRun(t, broken.writeScenario(t, 1, buildAgentLines(100)...),
 			"--set", "model.timeout=1h")
 		logRate(name)
