@@ -1,4 +1,4 @@
-# Seven tests failed intermittently
+# Eight tests failed intermittently
 
 **Found.** A model tester of the test suite saw `make race` fail on unchanged code, and reproduced each failure with an injected delay.
 
@@ -20,6 +20,10 @@ shell, and now also for its servers' ports.
 
 **A seventh.** `TestARunWithABrokenBackendLeavesTheSlotsToAnother` used a closed port as its refusing backend. Another test's model once
 got that port and answered, which failed both tests. The port is now reserved.
+
+**An eighth.** In `TestHost_NewServersWithDifferentPeersDoNotStopEachOther`, a server whose only peers refuse it stops after 2 s, as
+designed, unless the restarting cluster reaches it first. It once did not. The test now runs in virtual time.
+The race detector crashed in that bubble, so the tests of hosts in virtual time use one processor, with which 179 runs passed.
 
 **Remaining.** The tests of `internal/worker` and `internal/rpc/routing` use real leases of 2 s and real probe timeouts, and can fail
 on a machine that starves them for that long.

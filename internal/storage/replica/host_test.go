@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -142,7 +141,7 @@ func TestOpen_UpgradesTheFormatOnlyAfterItAcceptsTheDirectory(t *testing.T) {
 
 // On a real clock, a stall of the machine or its disk would rightly end the term.
 func TestHost_LeaderReplacesADeadSocketForEntriesWithinItsTerm(t *testing.T) {
-	synctest.Test(t, checkDeadEntrySockets)
+	runInVirtualTime(t, checkDeadEntrySockets)
 }
 
 func checkDeadEntrySockets(t *testing.T) {

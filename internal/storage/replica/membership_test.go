@@ -104,9 +104,16 @@ func TestHost_GrowsAndRetiresItsFirstServers(t *testing.T) {
 	c.requireConverged()
 }
 
+// The cluster must reach node 6 within refusalDelay, which on a real clock depends on the speed of its disks.
 func TestHost_NewServersWithDifferentPeersDoNotStopEachOther(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 1)
+	runInVirtualTime(t, checkNewServersWithDifferentPeers)
+}
+
+func checkNewServersWithDifferentPeers(t *testing.T) {
+	c := createCluster(t, 3, 1)
+	c.isInMemory = true
+	c.startAll()
+	c.requireConverged()
 	c.addNodes(4, 5, 6)
 	c.stopAll()
 	c.wipe(4, 5)

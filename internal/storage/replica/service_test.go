@@ -2,7 +2,6 @@ package replica
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +14,7 @@ import (
 
 // The bubble's clock stops while the machine or its disk stalls, so only the closed streams can cause an election.
 func TestService_ClosedEntryStreamsCauseNoElection(t *testing.T) {
-	synctest.Test(t, checkClosedEntryStreams)
+	runInVirtualTime(t, checkClosedEntryStreams)
 }
 
 func checkClosedEntryStreams(t *testing.T) {
