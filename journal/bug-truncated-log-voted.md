@@ -21,7 +21,7 @@ The first version had only the serial. The simulation then restored a segment of
 were higher, and whose Raft id returned with a part of its log.
 
 **Cost.** Two consecutive syncs instead of one for each batch of writes, one file descriptor for each replica, and data directory 5.
-An older log is trusted at its first start, as before.
+An older log is [trusted only at the upgrade](bug-log-from-before-the-upgrade-voted.md).
 
 **Tests.** `TestOpen_RetiresTheRaftIDAfterAnyDamageToTheLastFrame`, the simulation's fault `damaged end of a log`, and the fault cases
 `truncated_log_without_leader`, `zeroed_log_without_leader` and `random_log_damage`. `TestSave_IsAtomicAndDurableAcrossPowerLoss`

@@ -96,8 +96,10 @@ func TestReleasedClusterKeepsItsIDAndItsSteps(t *testing.T) {
 func TestReleasedLogsWithoutAnEndFileOpen(t *testing.T) {
 	t.Parallel()
 	directory := extractArchive(t, "format-4.zip")
+	logPath := filepath.Join(directory, "server-1/shard-0/log")
+	require.NoError(t, raftlog.AdoptLegacyLog(vfs.Default, logPath))
 	for range 2 {
-		log, err := raftlog.Open(vfs.Default, filepath.Join(directory, "server-1/shard-0/log"), 1<<20)
+		log, err := raftlog.Open(vfs.Default, logPath, 1<<20)
 		require.NoError(t, err)
 		require.NotZero(t, log.GetState().RaftId, "an upgrade would need every server")
 		require.NoError(t, log.Close())

@@ -35,7 +35,8 @@ import (
 )
 
 const (
-	formatVersion = 5
+	formatVersion       = 5
+	firstEndFileVersion = 5
 	// minFormatVersion needs no conversion: its logs and its stores migrate themselves.
 	minFormatVersion = 2
 	formatLine       = "outstep data directory, format %d\n"
@@ -109,6 +110,9 @@ func (d *Directory) checkFormat() error {
 func describeFormat() string {
 	return fmt.Sprintf(formatLine+formatHint+formatLine, formatVersion, formatVersion)
 }
+
+// HasLegacyLogs reports whether the directory's last server wrote Raft logs without END files.
+func (d *Directory) HasLegacyLogs() bool { return d.version != 0 && d.version < firstEndFileVersion }
 
 // UpgradeFormat makes an older binary refuse the directory. That is irreversible, so it must follow every
 // check of the server's configuration, and precede the first write that such a binary could misread.

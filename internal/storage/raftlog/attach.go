@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
@@ -51,6 +52,12 @@ func (l *Log) AttachStateMachine(applied Applied) (Alignment, error) {
 		return alignment, err
 	}
 	l.hasStateMachine = true
+	if applied.IsDamaged || alignment == Unlogged { // A later start may yet continue from it.
+		copied, err := datadir.LoadLogHistory(l.fs, l.directory, l.state.StateNumber)
+		if l.isHistoryCopyFixed = proto.Size(copied) > 0; l.isHistoryCopyFixed || err != nil {
+			return alignment, err
+		}
+	}
 	return alignment, l.copyHistory(l.state.StateNumber, l.history)
 }
 
@@ -93,10 +100,11 @@ func (l *Log) saveWithHistory(write Write) error {
 		if err := l.saveFrame(write); err != nil {
 			return err
 		}
+		l.isHistoryCopyFixed = false
 		return l.copyHistory(l.state.StateNumber, l.history)
 	}
 	var copying errgroup.Group
-	if write.History != nil {
+	if write.History != nil && !l.isHistoryCopyFixed {
 		copying.Go(func() error { return l.copyHistory(stateNumber, write.History) })
 	}
 	return errors.Join(l.saveFrame(write), copying.Wait())

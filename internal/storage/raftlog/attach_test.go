@@ -91,3 +91,20 @@ func TestOpen_TakesALostHistoryFromTheStateMachine(t *testing.T) {
 		require.EqualValues(t, testRaftID, log.GetState().RaftId)
 	}
 }
+
+func TestAttachStateMachine_KeepsTheHistoryOfAStateMachineThatDoesNotOpen(t *testing.T) {
+	disk := vfs.NewMem()
+	log := openLog(t, disk)
+	attachStateMachine(t, log, Applied{})
+	require.NoError(t, log.Save(Write{
+		State:   &pb.ReplicaState{TruncatedIndex: 9, LastIndex: 9},
+		History: &pb.LogHistory{Terms: []uint64{1, 3}, FirstIndexes: []uint64{1, 5}},
+	}))
+	require.NoError(t, disk.RemoveAll("/log"))
+
+	log = openLog(t, disk)
+	attachStateMachine(t, log, Applied{IsDamaged: true})
+	require.NoError(t, log.Save(Write{State: log.GetState(), History: &pb.LogHistory{}}))
+	require.NoError(t, log.VerifyMetadata())
+	require.Equal(t, Aligned, attachStateMachine(t, openLog(t, disk), Applied{Index: 7, Term: 3}))
+}

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"outstep/internal/storage/datadir"
 )
 
@@ -55,6 +57,29 @@ func (l *Log) VerifySegment(cursor string) (next string, readBytes int64, err er
 		err = nil
 	}
 	return next, readBytes, err
+}
+
+// VerifyMetadata checks the END file and the copy of the history, from the disk. It returns datadir.ErrCorrupt after it
+// has rewritten one.
+func (l *Log) VerifyMetadata() error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.isClosed {
+		return nil
+	}
+	damage := l.verifyEnd()
+	if errors.Is(damage, errCorrupt) {
+		damage = errors.Join(damage, l.createEnd())
+	}
+	if !l.hasStateMachine || l.isHistoryCopyFixed {
+		return damage
+	}
+	copied, err := datadir.LoadLogHistory(l.fs, l.directory, l.state.StateNumber)
+	if err == nil && !proto.Equal(copied, l.history) {
+		err = errors.Join(fmt.Errorf("%w: the HISTORY file of %s is missing or damaged", errCorrupt, l.directory),
+			l.copyHistory(l.state.StateNumber, l.history))
+	}
+	return errors.Join(damage, err)
 }
 
 // checkDamage records the error of a read if it shows corruption.

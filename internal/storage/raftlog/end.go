@@ -3,12 +3,14 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 )
 
@@ -29,6 +31,8 @@ const (
 	endName         = "END"
 	endRecordSize   = 40
 	companionPrefix = "identity-"
+	// adoptedRaftID marks the END file that AdoptLegacyLog creates without reading the segments.
+	adoptedRaftID = math.MaxUint64
 )
 
 type endRecord struct{ serial, raftID, companionNumber, identity uint64 }
@@ -55,28 +59,53 @@ const (
 	endLost
 )
 
-// readEnd sets l.end, unless the file is lost.
-func (l *Log) readEnd() (endCondition, error) {
+// readEnd returns an empty record if the file is lost.
+func (l *Log) readEnd() (record endRecord, _ endCondition, _ error) {
 	path := l.fs.PathJoin(l.directory, endName)
 	content, err := datadir.ReadUncached(l.fs, path)
 	if err != nil && !datadir.IsDataLoss(err) {
-		return endLost, datadir.WrapIOError("reading "+path, err)
+		return record, endLost, datadir.WrapIOError("reading "+path, err)
 	}
 	for encoded := range slices.Chunk(content, endRecordSize) {
 		if len(encoded) < endRecordSize || littleEndian.Uint64(encoded[32:]) != xxhash.Sum64(encoded[:32]) {
 			continue
 		}
-		l.end = endRecord{
+		record = endRecord{
 			serial: littleEndian.Uint64(encoded), raftID: littleEndian.Uint64(encoded[8:]),
 			companionNumber: littleEndian.Uint64(encoded[16:]), identity: littleEndian.Uint64(encoded[24:]),
 		}
-		identity, err := datadir.ReadFileIdentity(l.fs, path, l.getCompanionPath(l.end))
-		if identity != l.end.identity {
-			return endCopied, err
+		identity, err := datadir.ReadFileIdentity(l.fs, path, l.getCompanionPath(record))
+		if identity != record.identity {
+			return record, endCopied, err
 		}
-		return endOriginal, err
+		return record, endOriginal, err
 	}
-	return endLost, nil
+	return record, endLost, nil
+}
+
+// AdoptLegacyLog makes the next Open trust a log without an END file. Only the upgrade of a whole data directory may
+// call it, because afterwards such a log is a restored copy. Earlier releases ignore the files that it creates.
+func AdoptLegacyLog(fs vfs.FS, directory string) error {
+	l := &Log{fs: fs, directory: directory, state: &pb.ReplicaState{RaftId: adoptedRaftID}}
+	if _, condition, err := l.readEnd(); condition != endLost || err != nil {
+		return err
+	}
+	return datadir.WrapIOError("writing the Raft log", errors.Join(l.createEnd(), l.Close()))
+}
+
+// verifyEnd returns errCorrupt unless the file and its companion are what createEnd and saveEnd have written.
+func (l *Log) verifyEnd() error {
+	path := l.fs.PathJoin(l.directory, endName)
+	content, err := datadir.ReadUncached(l.fs, path)
+	identity, identityErr := datadir.ReadFileIdentity(l.fs, path, l.getCompanionPath(l.end))
+	_, companionErr := l.fs.Stat(l.getCompanionPath(l.end))
+	if err = errors.Join(err, identityErr, companionErr); err != nil && !datadir.IsDataLoss(err) {
+		return err
+	}
+	if err != nil || !slices.Equal(content, l.end.encode()) || identity != l.end.identity {
+		return fmt.Errorf("%w: %s or its identity directory is missing, damaged or replaced", errCorrupt, path)
+	}
+	return nil
 }
 
 // createEnd replaces the file. The log must already record whatever the previous one has revealed.
@@ -89,7 +118,7 @@ func (l *Log) createEnd() error {
 	if err := l.writeNewEnd(path+".new", companionPath); err != nil {
 		return err
 	}
-	err := errors.Join(l.fs.Rename(path+".new", path), datadir.SyncDirectory(l.fs, l.directory))
+	err := errors.Join(closeFile(&l.endFile), l.fs.Rename(path+".new", path), datadir.SyncDirectory(l.fs, l.directory))
 	if err != nil {
 		return err
 	}
@@ -114,6 +143,9 @@ func (l *Log) writeNewEnd(path, companionPath string) error {
 
 // saveEnd requires that the last frame is durable.
 func (l *Log) saveEnd() error {
+	if l.endFile == nil { // A repair has failed.
+		return l.createEnd()
+	}
 	l.end.serial, l.end.raftID = l.lastSerial, l.state.RaftId
 	return writeDurably(l.endFile, l.end.encode(), 0)
 }

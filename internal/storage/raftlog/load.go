@@ -15,22 +15,23 @@ const segmentSuffix = ".segment"
 var errCorrupt = fmt.Errorf("the Raft log %w", datadir.ErrCorrupt)
 
 // load retires the Raft id unless the END file proves that the log has every write that Save has completed. A log
-// from before data directory 5 has no such file, and is trusted once.
+// from before data directory 5 is trusted once, if AdoptLegacyLog has given it that file.
 func (l *Log) load() error {
 	if err := datadir.CreateDirectory(l.fs, l.directory); err != nil {
 		return err
 	}
-	condition, err := l.readEnd()
+	end, condition, err := l.readEnd()
 	if err != nil {
 		return err
 	}
+	l.end = end
 	if err := l.loadSegments(); err != nil {
 		return err
 	}
 	// A crash can separate a frame with a new Raft id from its END.
 	isInterrupted := l.lastSerial == l.end.serial+1 && (l.hasEndFrame || l.end.serial == 0)
-	isProven := condition == endOriginal && (l.state.RaftId == l.end.raftID || isInterrupted) ||
-		condition == endLost && !l.hadEndFile
+	isAdopted := l.end.raftID == adoptedRaftID && !l.hadEndFile
+	isProven := condition == endOriginal && (l.state.RaftId == l.end.raftID || isInterrupted || isAdopted)
 	if hasRaftID := l.state.RaftId != 0 || l.state.LegacyIsVoter; hasRaftID && !isProven {
 		if err := l.appendFrame(Write{State: clearRaftID(l.state)}); err != nil {
 			return datadir.WrapIOError("writing the Raft log", err)

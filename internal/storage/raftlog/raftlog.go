@@ -58,6 +58,9 @@ type Log struct {
 	directory    string
 	segmentBytes int64
 
+	// writeMutex is held by Save, Close and VerifyMetadata, and guards the fields up to mutex.
+	writeMutex          sync.Mutex
+	isClosed            bool
 	activeFile, endFile vfs.File
 	end                 endRecord
 	// Open sets these if it finds a frame that was written with an END file, and the frame that the file names.
@@ -65,6 +68,8 @@ type Log struct {
 	isEndUnknown            bool
 	// hasStateMachine holds after AttachStateMachine.
 	hasStateMachine bool
+	// isHistoryCopyFixed holds while the state machine applies nothing, and its copy may be all that describes it.
+	isHistoryCopyFixed bool
 	// activeFileBytes is the length of activeFile.
 	activeFileBytes int64
 	// historySerial is that of the last frame that changed the history, or 0 if that is unknown.
@@ -109,6 +114,9 @@ func Open(fs vfs.FS, directory string, segmentBytes int64) (*Log, error) {
 
 // Close closes the files that are being written.
 func (l *Log) Close() error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.isClosed = true
 	return errors.Join(closeFile(&l.activeFile), closeFile(&l.endFile))
 }
 
@@ -141,6 +149,8 @@ func (l *Log) GetContents() Contents {
 
 // Save applies one or more writes atomically and returns once they are durable.
 func (l *Log) Save(writes ...Write) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
 	save := l.saveFrame
 	if l.hasStateMachine {
 		save = l.saveWithHistory

@@ -193,7 +193,7 @@ func (h *Host[M]) load() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := h.directory.UpgradeFormat(); err != nil {
+	if err := h.upgradeFormat(identity.shards); err != nil {
 		return err
 	}
 	return h.groups.load(identity)

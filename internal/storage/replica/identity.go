@@ -61,6 +61,18 @@ func (h *Host[M]) openLog(shard int) (*raftlog.Log, error) {
 	return raftlog.Open(h.config.FS, h.directory.GetLogPath(shard), int64(h.getLimits().SegmentBytes))
 }
 
+// upgradeFormat adopts the logs first, so that a crash during the upgrade retires no Raft id.
+func (h *Host[M]) upgradeFormat(shards []int) error {
+	if h.directory.HasLegacyLogs() {
+		for _, shard := range shards {
+			if err := raftlog.AdoptLegacyLog(h.config.FS, h.directory.GetLogPath(shard)); err != nil {
+				return err
+			}
+		}
+	}
+	return h.directory.UpgradeFormat()
+}
+
 func (h *Host[M]) isCopy(record *pb.NodeRecord) (bool, error) {
 	identity, err := h.directory.ReadMarkerIdentity(record.MarkerName)
 	if (err != nil && !errors.Is(err, fs.ErrNotExist)) || identity == record.MarkerIdentity {

@@ -23,7 +23,7 @@ func (g *Group[M]) VerifyFiles(cursor string, maxBytes int64) (next string, read
 	if !isInState {
 		next, readBytes, err = g.log.VerifySegment(cursor)
 		if next == "" {
-			next = stateCursorPrefix
+			next, err = stateCursorPrefix, errors.Join(err, g.log.VerifyMetadata())
 		}
 		return next, readBytes, err
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/datadir"
 )
 
 func TestIdentifyStateMachine_ChangesAtARebuildButNotAtARestart(t *testing.T) {
@@ -47,4 +48,29 @@ func TestIdentifyStateMachine_ChangesAtEachRepairFromAPeer(t *testing.T) {
 		require.True(t, isCopy)
 		require.Equal(t, repairedID, restartedID)
 	}
+}
+
+func TestVerifyFiles_RewritesTheFilesThatDescribeTheLog(t *testing.T) {
+	t.Parallel()
+	c := startStoreCluster(t, consensus.Limits{})
+	raftIDs := c.listRaftIDs()
+	c.stop(2, 3) // An election would rewrite HISTORY.
+	for _, damage := range []func(){
+		func() { c.flipBit(1, "shard-0/log/END", 10) },
+		func() { c.flipBit(1, "shard-0/state-*/HISTORY", 50) },
+		func() { c.removeFiles(1, "shard-0/state-*/HISTORY") },
+		func() { c.removeFiles(1, "shard-0/log/identity-*") },
+		func() { c.removeFiles(1, "shard-0/log/END") },
+	} {
+		damage()
+		require.ErrorIs(t, verifyHost(c.hosts[1]), datadir.ErrCorrupt)
+		c.network.waitUntil("the repair ends", func() bool { return c.hosts[1].GetGroup(0).firstDamage.Load() == nil })
+		require.NoError(t, verifyHost(c.hosts[1]))
+	}
+	c.start(2, 3)
+	c.saveSteps(1)
+	c.stop(1)
+	c.start(1)
+	c.requireIntact()
+	require.Equal(t, raftIDs, c.listRaftIDs())
 }
