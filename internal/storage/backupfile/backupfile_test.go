@@ -92,7 +92,7 @@ func TestRearrangedFramesAreRefused(t *testing.T) {
 
 func TestOtherFilesAreRefusedWithTheirCause(t *testing.T) {
 	require.ErrorContains(t, checkBytes([]byte(`{"id":"ada","step":0,"x":1}`)), "not written by outstep backup")
-	require.ErrorContains(t, checkBytes([]byte(signature), []byte{3, 0, 0, 0}), "has format 3")
+	require.ErrorContains(t, checkBytes([]byte(signature), []byte{4, 0, 0, 0}), "has format 4")
 	require.ErrorContains(t, checkBytes(encodeFile(t, nil)), "no header")
 
 	errDisk := errors.New("input/output error")
@@ -109,4 +109,12 @@ func TestOversizedBlocksAreNeitherWrittenNorDecompressed(t *testing.T) {
 	require.NoError(t, err)
 	_, err = DecodeBlock(writer.encoder.EncodeAll(encoded, nil))
 	require.ErrorIs(t, err, ErrInvalid)
+}
+
+func TestWriterUsesAVersionThatEarlierReleasesRefuse(t *testing.T) {
+	var file bytes.Buffer
+	writer, err := NewWriter(&file)
+	require.NoError(t, err)
+	require.NoError(t, writer.Finish())
+	require.Equal(t, []byte(signature+"\x03\x00\x00\x00"), file.Next(len(signature)+4))
 }
