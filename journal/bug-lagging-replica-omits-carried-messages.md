@@ -17,8 +17,8 @@ The checks can now fail:
 - The catalog has a digest of the submitted states and messages. `verify`, `backup`, `restore` and `restore --check` compute it again.
 - A fork of the short read has a correct digest of wrong messages. So `verify` also hashes the origin's messages, if the fork has recorded its
   origin and that has not been deleted or rewound. An older fork records its origin at its next resubmission, which makes the same comparison.
-- A restore over plain HTTP does not compare the digest. The file has the messages before the records and the digest has them after, so a server
-  would have to hold them all. `verify` finds the loss afterwards.
+- A restore over plain HTTP at first did not compare the digest. The file has the messages before the records and the digest has them after, and
+  they may not fit in memory. The coordinator now reads them back from the shards before the run becomes visible.
 
 **Cost.** Until a run is first opened, its messages need each shard's quorum. `verify` of a fork reads the carried messages up to two more times.
 

@@ -57,6 +57,14 @@ func TestChecksFindACarriedMessageThatABackupHasLost(t *testing.T) {
 	damaged := removeCarriedMessage(t, intact)
 	startOutstep(t, "restore", "--check", writeFile(t, directory, "damaged", damaged)).requireExit(2, "lost messages")
 
+	address := fork.cluster.startModifyingProxy(t, func(response *http.Response) {
+		replaceResponseBody(response, fork.id+"/undelivered/", "")
+		replaceResponseBody(response, fork.id+"/backup", damaged)
+	})
+	startOutstep(t, "verify", fork.id, "--servers", address).requireExit(1, `undelivered messages of run "`+fork.id)
+	startOutstep(t, "backup", fork.id, "--servers", address, "--output", filepath.Join(directory, "copy")).
+		requireExit(1, "lost messages")
+
 	fork.runCommand("delete", "--yes")
 	backupURL := "http://" + fork.cluster.GetServerAddresses()[0] + "/v1/runs/" + fork.id + "/backup"
 	upload, err := http.NewRequestWithContext(t.Context(), http.MethodPut, backupURL, strings.NewReader(damaged))
@@ -64,20 +72,25 @@ func TestChecksFindACarriedMessageThatABackupHasLost(t *testing.T) {
 	response, err := http.DefaultClient.Do(upload)
 	require.NoError(t, err)
 	defer response.Body.Close()
-	require.Equal(t, http.StatusOK, response.StatusCode)
-	fork.startCommand("verify").requireExit(1, `undelivered messages of run "`+fork.id)
-	fork.startCommand("backup", "--output", filepath.Join(directory, "copy")).requireExit(1, "lost messages")
+	require.Equal(t, http.StatusBadRequest, response.StatusCode)
+	fork.cluster.startCommand(t, "restore", filepath.Join(directory, "intact")).requireExit(0, fork.id)
+	fork.runCommand("verify")
+}
+
+// replaceResponseBody has no effect unless the path of the request contains pathPart.
+func replaceResponseBody(response *http.Response, pathPart, body string) {
+	if strings.Contains(response.Request.URL.Path, pathPart) {
+		response.Body.Close()
+		response.Body = io.NopCloser(strings.NewReader(body))
+		response.Header.Del("Content-Length")
+	}
 }
 
 func TestVerifyFindsAForkThatWasSubmittedWithoutItsOriginsMessages(t *testing.T) {
 	t.Parallel()
 	origin, path, _ := startEffectsRun(t)
 	address := origin.cluster.startModifyingProxy(t, func(response *http.Response) {
-		if strings.Contains(response.Request.URL.Path, "/undelivered/") {
-			response.Body.Close()
-			response.Body = io.NopCloser(http.NoBody)
-			response.Header.Del("Content-Length")
-		}
+		replaceResponseBody(response, "/undelivered/", "")
 	})
 	forkID := origin.id + "-fork"
 	runOutstep(t, "submit", origin.writeEditedFork(path, 3), "--run-id", forkID, "--servers", address)

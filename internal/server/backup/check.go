@@ -9,44 +9,47 @@ import (
 	"outstep/internal/world"
 )
 
-// CheckFile makes every check of a restore on the size bytes of file, and returns its header. It also compares the
-// messages that a fork carries with the digest of its submission.
+// CheckFile makes every check of a restore on the size bytes of file, and returns its header.
 func CheckFile(file io.ReaderAt, size int64) (*pb.BackupHeader, error) {
-	reader, ids, err := readUpToRecords(io.NewSectionReader(file, 0, size), func(*pb.Message) {})
+	reader, err := readUpToRecords(io.NewSectionReader(file, 0, size), func(*pb.Message) {})
 	if err != nil {
 		return nil, err
 	}
-	run := reader.Header.GetRun()
-	digest := pb.NewAgentsDigest(run.GetSpec())
-	err = reader.ReadRecords(func(record *world.Record, _ []byte) error {
-		if record.Step == reader.cut.firstStep {
-			digest.AddAgent(ids[record.Agent], record)
-		}
-		return nil
-	})
-	if err == nil {
-		_, err = reader.ReadTrailer()
-	}
-	if err != nil || !run.GetSpec().CanCarryMessages() {
+	if err := reader.ReadRecords(func(*world.Record, []byte) error { return nil }); err != nil {
 		return reader.Header, err
 	}
-	// The messages precede the records in the file but follow them in the digest, and they may not fit in memory.
-	_, _, err = readUpToRecords(io.NewSectionReader(file, 0, size), func(message *pb.Message) {
-		digest.AddMessage(world.AgentIndex(message.GetKey().GetRecipient()), message.ConvertToInboxMessage())
+	if _, err := reader.ReadTrailer(); err != nil {
+		return reader.Header, err
+	}
+	return reader.Header, reader.CheckDigest(func(visit func(*pb.Message)) error {
+		_, err := readUpToRecords(io.NewSectionReader(file, 0, size), visit)
+		return err
 	})
-	if err == nil && !bytes.Equal(digest.Sum(), run.GetAgentsDigest()) {
+}
+
+// CheckDigest follows ReadRecords, and compares the messages that a fork carries with the digest of its submission.
+// scanMessages must visit them again: they precede the records in the file but follow them in the digest, and they may
+// not fit in memory.
+func (reader *Reader) CheckDigest(scanMessages func(visit func(*pb.Message)) error) error {
+	if reader.digest == nil {
+		return nil
+	}
+	err := scanMessages(func(message *pb.Message) {
+		reader.digest.AddMessage(world.AgentIndex(message.GetKey().GetRecipient()), message.ConvertToInboxMessage())
+	})
+	if err == nil && !bytes.Equal(reader.digest.Sum(), reader.Header.GetRun().GetAgentsDigest()) {
 		err = backupfile.NewInvalidError("the initial states and carried messages differ from those that were " +
 			"submitted, so the fork has lost messages of its origin")
 	}
-	return reader.Header, err
+	return err
 }
 
-func readUpToRecords(input io.Reader, visitMessage func(*pb.Message)) (reader *Reader, ids []string, err error) {
+func readUpToRecords(input io.Reader, visitMessage func(*pb.Message)) (*Reader, error) {
 	file, err := backupfile.NewReader(input)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	reader, err = NewReader(func() (*pb.BackupBlock, error) {
+	reader, err := NewReader(func() (*pb.BackupBlock, error) {
 		payload, err := file.ReadPayload()
 		if err != nil {
 			return nil, err
@@ -54,16 +57,12 @@ func readUpToRecords(input io.Reader, visitMessage func(*pb.Message)) (reader *R
 		return backupfile.DecodeBlock(payload)
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	err = reader.ReadIDs(func(_ world.AgentIndex, chunk []string) error {
-		ids = append(ids, chunk...)
-		return nil
-	})
-	if err != nil {
-		return nil, nil, err
+	if err := reader.ReadIDs(func(world.AgentIndex, []string) error { return nil }); err != nil {
+		return nil, err
 	}
-	return reader, ids, reader.ReadCarriedMessages(func(messages []*pb.Message) error {
+	return reader, reader.ReadCarriedMessages(func(messages []*pb.Message) error {
 		for _, message := range messages {
 			visitMessage(message)
 		}

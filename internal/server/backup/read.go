@@ -15,7 +15,7 @@ import (
 )
 
 // Reader checks that the blocks of a backup describe a possible run. The caller uses ReadIDs, ReadCarriedMessages,
-// ReadRecords and ReadTrailer once each, in this order.
+// ReadRecords, ReadTrailer and CheckDigest once each, in this order.
 // An error wraps backupfile.ErrInvalid unless a callback returned it.
 type Reader struct {
 	Header *pb.BackupHeader
@@ -28,6 +28,9 @@ type Reader struct {
 	inboxes *inboxTracker
 	// visitSpan is set by ReadRecords.
 	visitSpan func(*world.Record) error
+	// digest and ids are nil unless the run can carry messages.
+	digest *pb.AgentsDigest
+	ids    []string
 }
 
 // NewReader reads the header. readBlock returns io.EOF after the last block.
@@ -49,6 +52,9 @@ func NewReader(readBlock func() (*pb.BackupBlock, error)) (*Reader, error) {
 	reader.cut = newCut(reader.Header, func(span *world.Record) error { return reader.visitSpan(span) })
 	if lookahead := reader.cut.rules.Lookahead; lookahead > 0 {
 		reader.inboxes = newInboxTracker(int(spec.GetAgentCount()), reader.cut.firstStep, lookahead)
+	}
+	if spec.CanCarryMessages() {
+		reader.digest = pb.NewAgentsDigest(spec)
 	}
 	return reader, reader.advanceBlock()
 }
@@ -79,6 +85,9 @@ func (reader *Reader) ReadIDs(visit func(first world.AgentIndex, ids []string) e
 			return err
 		}
 		idCount += len(ids)
+		if reader.digest != nil {
+			reader.ids = append(reader.ids, ids...)
+		}
 		if err := reader.advanceBlock(); err != nil {
 			return err
 		}
@@ -91,6 +100,9 @@ func (reader *Reader) ReadIDs(visit func(first world.AgentIndex, ids []string) e
 func (reader *Reader) ReadRecords(visit func(record *world.Record, encoded []byte) error) error {
 	var visitErr error
 	visitRecord := func(record *world.Record, encoded []byte) error {
+		if reader.digest != nil && record.Step == reader.cut.firstStep {
+			reader.digest.AddAgent(reader.ids[record.Agent], record)
+		}
 		visitErr = visit(record, encoded)
 		return visitErr
 	}

@@ -104,4 +104,12 @@ func (catalog submissionCatalog) GetShardLineage(
 	return catalog.cluster.GetShardLineage(ctx, shard, uid)
 }
 
+func (catalog submissionCatalog) ScanCarriedMessages(ctx context.Context, run *pb.Run, visit func(*pb.Message)) error {
+	firstStep := world.Step(run.GetSpec().GetFirstStep())
+	return catalog.cluster.ScanUndeliveredMessages(ctx, run, firstStep, func(message *pb.Message) error {
+		visit(message)
+		return nil
+	})
+}
+
 func (catalog submissionCatalog) GetShardCount() int { return catalog.shardCount }

@@ -102,6 +102,10 @@ func (catalog *memoryCatalog) GetShardLineage(_ context.Context, shard int, _ wo
 	return &pb.Progress{Generation: catalog.generations[shard]}, nil
 }
 
+func (*memoryCatalog) ScanCarriedMessages(context.Context, *pb.Run, func(*pb.Message)) error {
+	return nil
+}
+
 func (catalog *memoryCatalog) GetShardCount() int { return testShardCount }
 
 func newTestSpec(agentCount, stepCount int32) *pb.RunSpec {

@@ -74,6 +74,11 @@ func restoreRun(
 	if err != nil {
 		return nil, err
 	}
+	if err := reader.CheckDigest(func(visit func(*pb.Message)) error {
+		return catalog.ScanCarriedMessages(ctx, staging, visit)
+	}); err != nil {
+		return nil, err
+	}
 	entry := buildRestoredEntry(trailer, progress)
 	revertLaterChanges(entry, original, trailer.GetProgress(), progress)
 	entry.OriginalUid, entry.Uid, entry.RestoreId = entry.GetSubmissionUID(), uid, request.GetRestoreId()

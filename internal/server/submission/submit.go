@@ -37,6 +37,7 @@ type Catalog interface {
 	Propose(ctx context.Context, shard int, command *pb.Command) error
 	GetProgress(ctx context.Context, run *pb.Run) (*pb.Progress, error)
 	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
+	ScanCarriedMessages(ctx context.Context, run *pb.Run, visit func(*pb.Message)) error
 	GetShardCount() int
 }
 
