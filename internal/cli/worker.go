@@ -2,10 +2,12 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"outstep/internal/cli/localcluster"
 	"outstep/internal/logbuffer"
 	"outstep/internal/worker"
 	"outstep/internal/worker/model"
@@ -43,9 +45,11 @@ SIGTERM finishes and saves the calls in flight, then stops. A second signal aban
 		worker.ConfigureRuntime(*slotCount)
 		flushLog := logbuffer.Install()
 		defer flushLog()
-		return worker.Run(command.Context(), worker.Config{
-			Servers: addresses, SlotCount: *slotCount, Security: security,
-			Model: model.Options{AllowPlaintext: security.AllowPlaintext},
+		return localcluster.RunUnlessSuspended(command.Context(), func(ctx context.Context) error {
+			return worker.Run(ctx, worker.Config{
+				Servers: addresses, SlotCount: *slotCount, Security: security,
+				Model: model.Options{AllowPlaintext: security.AllowPlaintext},
+			})
 		})
 	}
 	return command

@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -65,5 +68,37 @@ func TestCtrlZStartsNoCallAndRepeatsNone(t *testing.T) {
 	command.signalGroup(syscall.SIGCONT)
 	command.requireExit(0, "No new call starts")
 	require.Len(t, model.getCalls(), agentCount*stepCount)
+	require.NotContains(t, command.stderr.String(), "restarting")
+}
+
+func TestSIGSTOPStartsNoCallAndRepeatsNone(t *testing.T) {
+	t.Parallel()
+	const stepCount = 3
+	release := make(chan struct{})
+	model := startModel(t, func(call *call) {
+		call.waitForRelease(release)
+		respondWithChecksum(call)
+	})
+	directory := t.TempDir()
+	path := model.writeScenario(t, stepCount, buildAgentLines(1)...)
+	command := startOutstep(t, "run", path, "--workers=1", "--data-dir", directory)
+	waitForWorkerLog := func(text string) {
+		waitUntil(t, "the worker logs "+text, func() bool {
+			require.Len(t, model.getCalls(), 1)
+			log, err := os.ReadFile(filepath.Join(directory, "logs", "worker-1.log"))
+			require.NoError(t, err)
+			return strings.Contains(string(log), text)
+		})
+	}
+	model.waitForCalls(t, 1)
+	func() {
+		command.signalGroup(syscall.SIGSTOP)
+		defer command.signalGroup(syscall.SIGCONT)
+		waitForWorkerLog("draining")
+		close(release)
+		waitForWorkerLog("waiting for the parent process to continue")
+	}()
+	command.requireExit(0)
+	require.Len(t, model.getCalls(), stepCount)
 	require.NotContains(t, command.stderr.String(), "restarting")
 }

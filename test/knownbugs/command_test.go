@@ -5,8 +5,6 @@ package knownbugs
 import (
 	"io"
 	"os"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -41,27 +39,6 @@ func TestExportOfAStoppedDirectoryEndsWhileAnotherIsBlocked(t *testing.T) {
 	_, err = io.Copy(io.Discard, outputs[1])
 	require.NoError(t, err)
 	require.ErrorIs(t, readError, io.EOF, "read after the last record of the first export")
-}
-
-func TestSIGSTOPOfARunStopsItsCalls(t *testing.T) {
-	longtest.SkipIfShort(t)
-	w, release := newWorkspace(t), make(chan struct{})
-	var hasSecondStep atomic.Bool
-	model := startModel(t, func(call *modelCall) any {
-		hasSecondStep.CompareAndSwap(false, call.Step == 2)
-		call.waitForRelease(release)
-		return object{}
-	})
-	path := w.writeScenario("town", buildScenario(buildAgents(1, nil), 2, model.buildHTTPSettings(nil)))
-	run := w.buildCommand("run", path, "--workers", "1")
-	w.startCommand(run)
-	require.True(t, pollUntil(commandTimeout, func() bool { return model.callCount.Load() > 0 }))
-	require.NoError(t, run.Process.Signal(syscall.SIGSTOP))
-	time.Sleep(3 * time.Second)
-	close(release)
-	hasContinued := pollUntil(cluster.WaitTimeout, hasSecondStep.Load)
-	require.NoError(t, run.Process.Signal(syscall.SIGCONT))
-	require.False(knownbug.ExpectFailure(t), hasContinued, "a call started 3 s after SIGSTOP")
 }
 
 // After a recovery, the survivors and a new server can be fewer than the cluster's replica count.
