@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,7 +55,8 @@ func TestMisspelledQueryParameterIsRefused(t *testing.T) {
 
 func TestWaitingReadsDoNotEachHoldTheRunsSettings(t *testing.T) {
 	longtest.SkipIfShort(t)
-	const readCount = 200
+	// Each lookup leaves a spec as garbage. With fewer reads, the server's heap ballast would permit more than limitMiB.
+	const readCount = 1500
 	var changes []object // 0.9 MiB in all
 	for index := range 900 {
 		changes = append(changes, object{"step": index + 1, "params": generateText(1000)})
@@ -65,10 +65,9 @@ func TestWaitingReadsDoNotEachHoldTheRunsSettings(t *testing.T) {
 	limitMiB := server.GetResidentMiB() + 0.6*readCount
 	for range readCount {
 		sendRawRequest(t, server, "GET /v1/runs/town/agents/a0/steps/9?wait=1m HTTP/1.1")
-		time.Sleep(10 * time.Millisecond)
+		server.FetchPath("/v1/runs/town/agents") // This lookup limits the rate to that of the server.
 	}
-	pollUntil(10*time.Second, func() bool { return server.GetPeakResidentMiB() > limitMiB })
-	require.LessOrEqual(knownbug.ExpectFailure(t), server.GetPeakResidentMiB(), limitMiB, "peak memory in MiB")
+	require.LessOrEqual(t, server.GetPeakResidentMiB(), limitMiB, "peak memory in MiB")
 }
 
 func TestRepeatedHTTPResumeKeepsThePauseStep(t *testing.T) {

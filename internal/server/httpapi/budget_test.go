@@ -114,6 +114,20 @@ func TestStalledReadersAreBoundedAndStarveNoOtherReader(t *testing.T) {
 	}
 }
 
+func TestStalledMapsReserveMemoryForTheirRooms(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const agentCount, readerCount = 2000, 4
+		server, node := newReadingHandler(agentCount)
+		room := strings.Repeat("r", world.MaxRoomBytes)
+		node.Attributes = world.EncodeAttributes([]byte(room), nil, nil)
+		// The budget is one byte too small for readerCount maps with one copy of their rooms.
+		scanBytes := server.(*handler).Cluster.GetInitialScanBytes(node.State.Run.Load())
+		server.(*handler).streams.limitBytes = readerCount*(scanBytes+agentCount*(mapBytesPerAgent+len(room))) - 1
+		require.EqualValues(t, readerCount-1, startStalledReaders(t, server, "/map?step=1", readerCount).Load())
+		require.Equal(t, agentCount, strings.Count(getOutcome(t, server, newGetRequest(runPath+"/map?step=1")), room))
+	})
+}
+
 func TestASlowReaderIsNotEvictedWhileMemorySuffices(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := newLargeRecordHandler()

@@ -46,6 +46,8 @@ type handler struct {
 	viewers            viewerTracker
 	// sharedSpecs has the spec of each run's latest waiting read, by UID.
 	sharedSpecs *lru.Cache[uint64, *pb.RunSpec]
+	// runsWithRooms has the UIDs of the runs in whose maps a room has appeared.
+	runsWithRooms *lru.Cache[uint64, struct{}]
 }
 
 // NewHandler returns the handler of one server.
@@ -57,6 +59,7 @@ func NewHandler(config Config) http.Handler {
 		submissions: newLimiter("submissions", maxSubmissionCount),
 	}
 	handler.sharedSpecs, _ = lru.New[uint64, *pb.RunSpec](maxSharedSpecCount) // fails only for a size below 1
+	handler.runsWithRooms, _ = lru.New[uint64, struct{}](maxSharedSpecCount)
 	handler.routes = []route{
 		{"GET", "/v1/runs/{run}/agents/{id}/steps/{t}", handler.bindRun(handler.serveRecord)},
 		{"GET", "/v1/runs/{run}/agents/{id}/blockers", handler.bindRun(handler.serveBlockers)},

@@ -218,8 +218,14 @@ func (handler *handler) streamRecords(
 	})
 }
 
-// mapBytesPerAgent covers an agent's position and clock, before and after decoding.
-const mapBytesPerAgent = 24
+const (
+	// mapBytesPerAgent covers an agent's position and clock, before and after decoding.
+	mapBytesPerAgent = 24
+	// roomBytesPerAgent covers a room before and after decoding, as a string, and its entries in two maps.
+	roomBytesPerAgent = 4 * world.MaxRoomBytes
+)
+
+var errRoomsNotReserved = errors.New("the map has rooms, for which no memory is reserved")
 
 // serveMap writes the positions at ?step. Without it, it writes the latest
 // positions of an active run, and those at the lowest clock of an ended one.
@@ -229,35 +235,63 @@ func (handler *handler) serveMap(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return newError(api.CodeInvalidArgument, "allow_unsaved must be true or false, got %.50q", unsavedText)
 	}
-	stepText, bufferBytes := request.URL.Query().Get("step"), mapBytesPerAgent*int(run.GetSpec().GetAgentCount())
+	// Most runs have no rooms. The first map that has any is discarded, and read again with the larger reservation.
+	if _, hasRooms := handler.runsWithRooms.Get(run.GetUid()); !hasRooms {
+		if err := handler.writeMap(writer, request, run, allowsUnsaved, false); !errors.Is(err, errRoomsNotReserved) {
+			return err
+		}
+		handler.runsWithRooms.Add(run.GetUid(), struct{}{})
+	}
+	return handler.writeMap(writer, request, run, allowsUnsaved, true)
+}
+
+// writeMap returns errRoomsNotReserved, and writes nothing, if the map has a room and reservesRooms is false.
+func (handler *handler) writeMap(
+	writer http.ResponseWriter, request *http.Request, run *pb.Run, allowsUnsaved, reservesRooms bool,
+) error {
+	agentCount := int(run.GetSpec().GetAgentCount())
+	stepText, bufferBytes := request.URL.Query().Get("step"), mapBytesPerAgent*agentCount
+	if reservesRooms {
+		bufferBytes += roomBytesPerAgent * agentCount
+	}
+	encodeMap := func(output io.Writer, positions *api.Map, readErr error) error {
+		switch {
+		case readErr != nil:
+			return readErr
+		case len(positions.Rooms) > 0 && !reservesRooms:
+			return errRoomsNotReserved
+		default:
+			return encodeJSON(output, positions)
+		}
+	}
 	if stepText == "" && run.IsActive() {
 		err := writeWithinBudget(writer, request, handler.lookups, bufferBytes, 0, jsonContentType,
-			func(ctx context.Context, output io.Writer) error { return handler.writeLiveMap(ctx, run, output) })
+			func(ctx context.Context, output io.Writer) error {
+				positions, err := handler.readLiveMap(ctx, run)
+				return encodeMap(output, positions, err)
+			})
 		if status.Code(err) != codes.FailedPrecondition {
 			return err
 		}
 	}
 	writeMap := func(ctx context.Context, output io.Writer) error {
 		positions, err := handler.readSavedMap(ctx, run, stepText, allowsUnsaved)
-		if err != nil {
-			return err
-		}
-		return encodeJSON(output, positions)
+		return encodeMap(output, positions, err)
 	}
 	return handler.writeStream(writer, request, run, bufferBytes, jsonContentType, writeMap)
 }
 
-func (handler *handler) writeLiveMap(ctx context.Context, run *pb.Run, output io.Writer) error {
+func (handler *handler) readLiveMap(ctx context.Context, run *pb.Run) (*api.Map, error) {
 	live, err := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.GetLiveMap,
 		&pb.GetLiveMapRequest{RunUid: run.GetUid()}, inspectTimeout)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	rooms := map[world.AgentIndex]string{}
 	for agent, room := range live.GetRooms() {
 		rooms[world.AgentIndex(agent)] = string(room)
 	}
-	return encodeJSON(output, &api.Map{X: live.GetX(), Y: live.GetY(), Clocks: live.GetClocks(), Rooms: rooms})
+	return &api.Map{X: live.GetX(), Y: live.GetY(), Clocks: live.GetClocks(), Rooms: rooms}, nil
 }
 
 // readSavedMap takes an empty stepText for the lowest clock.
