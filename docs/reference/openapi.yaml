@@ -515,6 +515,7 @@ components:
         prediction_count: {type: integer}
         prediction_hit_count: {type: integer}
         draining_worker_count: {type: integer}
+        mean_call_seconds: {type: number, description: "The mean latency of the successful calls, or 0 before the first."}
         cache_warning: {type: string, description: Empty unless the cached share of the prompt tokens has collapsed.}
         current_failure: {oneOf: [{$ref: "#/components/schemas/Failure"}, {type: "null"}]}
     Failure:

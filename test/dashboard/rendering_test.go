@@ -99,3 +99,18 @@ func TestThePageRendersTrueValues(t *testing.T) {
 		require.Contains(t, page.getText("#figures"), "Slot use–")
 	})
 }
+
+func TestAGapOfOneSlowCallIsNoStall(t *testing.T) {
+	t.Parallel()
+	page, _ := openHeldRun(t)
+	page.overrideStatus(`run.stalled_seconds = window.stalledSeconds ?? 600;
+		window.count = (window.count ?? 0) + 1;
+		if (run.activity) {
+			window.hasMean ||= run.activity.mean_call_seconds > 0;
+			run.activity.mean_call_seconds = 600;
+		}`)
+	page.waitForValue("window.hasMean && window.count > 1", "true")
+	page.waitForText("#state", "running")
+	page.evaluateScript(t, "window.stalledSeconds = 1801")
+	page.waitForText("#state", "stalled")
+}

@@ -156,6 +156,8 @@ type Activity struct {
 	CurrentFailure *Failure `json:"current_failure"`
 	// CacheWarning is empty unless the cached share of the prompt tokens has collapsed.
 	CacheWarning string `json:"cache_warning"`
+	// MeanCallSeconds is the mean latency of the successful calls, or 0 before the first.
+	MeanCallSeconds float64 `json:"mean_call_seconds"`
 }
 
 // Failure describes an unsuccessful attempt at a step. A problem of the whole run has only a Message.

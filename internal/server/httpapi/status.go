@@ -54,7 +54,8 @@ func callCoordinator[Request, Response any](
 // getActivity returns nil if the coordinator does not answer. A uid of 0 selects no run.
 func (handler *handler) getActivity(ctx context.Context, uid uint64) *pb.Activity {
 	activity, _ := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.GetActivity,
-		&pb.GetActivityRequest{RunUid: uid, MaxBlockingSteps: maxBlockingStepCount}, softStateTimeout)
+		&pb.GetActivityRequest{RunUid: uid, MaxBlockingSteps: maxBlockingStepCount, IncludeCallMetrics: true},
+		softStateTimeout)
 	return activity
 }
 
@@ -162,6 +163,7 @@ func buildStatus(
 			HedgeCount: activity.GetHedgeCount(), HedgeWinCount: activity.GetHedgeWinCount(),
 			PredictionCount: activity.GetPredictionCount(), PredictionHitCount: activity.GetPredictionHitCount(),
 			DrainingWorkerCount: int(activity.GetDrainingWorkerCount()), CacheWarning: activity.GetCacheWarning(),
+			MeanCallSeconds: computeMeanLatency(activity.GetCallMetrics()).Seconds(),
 		}
 	}
 	if failure := activity.GetCurrentFailure(); failure != nil {
@@ -171,6 +173,14 @@ func buildStatus(
 		}
 	}
 	return result
+}
+
+func computeMeanLatency(metrics *pb.CallMetrics) time.Duration {
+	var callCount int64
+	for _, count := range metrics.GetLatencyCounts() {
+		callCount += count
+	}
+	return time.Duration(metrics.GetLatencyMicroseconds()/max(1, callCount)) * time.Microsecond
 }
 
 func convertCapacity(activity *pb.Activity) api.Capacity {

@@ -20,6 +20,11 @@ export function isActive(run) {
   return run.state === "running" || run.state === "paused";
 }
 
+/** Calls that start together leave a gap of one call's latency between saves. */
+function isStalled(run) {
+  return run.stalled_seconds > Math.max(stallNoticeSeconds, 3 * (run.activity?.mean_call_seconds ?? 0));
+}
+
 /** Refines the state "running", which the catalog keeps whether or not anything runs. */
 export function getCondition(run, isCurrent) {
   if (!isCurrent && isActive(run)) {
@@ -37,7 +42,7 @@ export function getCondition(run, isCurrent) {
   if (run.activity.worker_count === run.activity.draining_worker_count) {
     return "draining";
   }
-  return run.stalled_seconds > stallNoticeSeconds ? "stalled" : "running";
+  return isStalled(run) ? "stalled" : "running";
 }
 
 /** The list includes selectedID even if no such run exists, so the header never names another run. */
@@ -98,7 +103,7 @@ function renderFigures(run, activity, throughput) {
   const { calls = 0, ...otherUsage } = run.usage;
   const formatIfFinite = (format, value) => Number.isFinite(value) ? format(value) : absent;
   const bottleneck = throughput && activity.bottleneck;
-  const remainingSeconds = run.stalled_seconds <= stallNoticeSeconds && throughput?.estimateRemainingSeconds(run);
+  const remainingSeconds = !isStalled(run) && throughput?.estimateRemainingSeconds(run);
   const figures = [
     ["Saved steps/s", formatIfFinite(formatAmount, throughput?.getStepsPerSecond()), formatQuantity(run.agent_count, "agent")],
     ["Slot use", slotCount ? formatPercent(busyCount / slotCount) : absent,
