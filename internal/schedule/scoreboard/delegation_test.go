@@ -9,6 +9,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
 )
 
 // newLineBoard has an agent at each of the coordinates, a MaxSpeed of 1 and a MaxSkew of 10.
@@ -176,6 +177,34 @@ func TestGetBlockerFollowsAChainWithoutAnIndex(t *testing.T) {
 	board.GetBlocker(3)
 	advanceInPlace(board, 0, 1)
 	require.Equal(t, []world.AgentIndex{2, 1}, listChain(2), "the previous chain is outdated")
+}
+
+func TestGetBlockerNamesNoLaggardBeyondMaxNeighborsWithoutAnIndex(t *testing.T) {
+	const waiter, nearLaggard, neighbor = 0, 1, 2
+	board := newLineBoard(100, 0, 0, 3, 5, 90)
+	board.rules.MaxNeighbors = 1
+	advanceInPlace(board, waiter, 2)
+	advanceInPlace(board, nearLaggard, 1)
+	advanceInPlace(board, neighbor, 2)
+	board.DrainReady(nil)
+	delegateUntilSettled(t, board)
+	blocker, _, _ := board.GetBlocker(waiter)
+	require.EqualValues(t, nearLaggard, blocker)
+}
+
+func TestGetBlockerNamesNoIdleAgentThatItsRegionHasAdvanced(t *testing.T) {
+	const sleeper, waiter, laggard = 0, 1, 2
+	board := newLineBoard(10, 0, 0, 12, 22)
+	advanceInPlace(board, waiter, 3)
+	advanceInPlace(board, laggard, 2)
+	board.DrainReady(nil)
+	regions := createRegions(board)
+	advanceInPlace(board, sleeper, 1)
+	board.SetIdlePeriod(sleeper, world.IdlePeriod{SourceStep: 1, LastStep: 100})
+	settleRegions(t, board, regions)
+	require.Contains(t, board.DrainIdleSteps(nil), world.AgentStep{Agent: sleeper, Step: 5})
+	blocker, _, _ := board.GetBlocker(waiter)
+	require.EqualValues(knownbug.ExpectFailure(t), laggard, blocker)
 }
 
 // Its projected clock is at the skew limit, and its saved one is the lowest, so it could name itself.

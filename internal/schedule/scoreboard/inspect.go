@@ -90,8 +90,8 @@ func (board *Scoreboard) projectLocation(agent world.AgentIndex) location {
 }
 
 // scanForBlockers returns center, and after each agent the slowest laggard within reach of it, which keeps the chain
-// short. It knows neither the cutoff under MaxNeighbors nor the steps that a region has derived in a period that can
-// wake.
+// short. Under MaxNeighbors it takes the laggard with the least distance bound instead, which blocks if any does.
+// It does not know the steps that a region has derived in a period that can wake.
 func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 	if center.step == board.lowestClock {
 		return []location{center}
@@ -99,6 +99,16 @@ func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 	rules, isThrottled := &board.rules, center.step >= board.getThrottledClock()
 	isInReach := func(waiter, laggard location) bool {
 		return rules.Metric.IsWithin(waiter.Position, laggard.Position, rules.GetReach(waiter.step-laggard.step))
+	}
+	isPreferred := func(waiter, laggard, previous location) bool {
+		if rules.MaxNeighbors == 0 || previous == waiter {
+			return laggard.step < previous.step
+		}
+		search := blockerSearch{clock: waiter.step, maxSpeed: rules.MaxSpeed}
+		getBound := func(other location) distanceBound {
+			return search.getDistanceBound(rules.Metric.GetSquaredDistance(waiter.Position, other.Position), other.step)
+		}
+		return laggard.step < waiter.step && !getBound(previous).isAtMost(getBound(laggard))
 	}
 	var candidates []location
 	for agent := range world.AgentIndex(len(board.agents)) {
@@ -111,16 +121,16 @@ func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 			!isThrottled && !rules.Metric.IsWithin(center.Position, other.Position, lag*rules.GetReach(1)) {
 			continue
 		}
-		if other.step == board.lowestClock && (isThrottled || isInReach(center, other)) {
+		if other.step == board.lowestClock && (isThrottled || rules.MaxNeighbors == 0 && isInReach(center, other)) {
 			return []location{center, other}
 		}
 		candidates = append(candidates, other)
 	}
-	for slowest := center; len(chain) == 0 || slowest != center; {
-		center, chain = slowest, append(chain, slowest)
+	for blocker := center; len(chain) == 0 || blocker != center; {
+		center, chain = blocker, append(chain, blocker)
 		for _, other := range candidates {
-			if other.step < slowest.step && isInReach(center, other) {
-				slowest = other
+			if isPreferred(center, other, blocker) && isInReach(center, other) {
+				blocker = other
 			}
 		}
 	}
