@@ -2,9 +2,13 @@ package dashboard
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/rpc/transport"
+	"outstep/test/fixtures/knownbug"
 )
 
 func (town *town) sendRequest(method, path, authorization string) (statusCode int) {
@@ -21,12 +25,7 @@ func (town *town) sendRequest(method, path, authorization string) (statusCode in
 func TestThePortsNextOwnerGetsNoValidCredential(t *testing.T) {
 	t.Parallel()
 	page, town := openHeldRun(t)
-	page.evaluateScript(t, `window.fetch = ((original) => (url, options) => {
-		window.authorization = options.headers.Authorization;
-		return original(url, options);
-	})(fetch)`)
-	page.waitForValue("typeof authorization", "string")
-	authorization := page.evaluateScript(t, "authorization")
+	authorization := page.recordAuthorization()
 	require.NotContains(t, authorization, town.cluster.GeneratedToken)
 	require.NotContains(t, page.evaluateScript(t, "JSON.stringify(sessionStorage)"), town.cluster.GeneratedToken)
 	require.Equal(t, http.StatusOK, town.sendRequest("GET", "/v1/cluster/servers", authorization))
@@ -45,4 +44,28 @@ func TestThePortsNextOwnerGetsNoValidCredential(t *testing.T) {
 	page.evaluateScript(t, `(imported.acceptChallenge("127.0.0.1:1 nonce"), imported.acceptChallenge(null),
 		imported.buildAuthorization().then((value) => (window.relayed = value)))`)
 	page.waitForValue("window.relayed", authorization)
+}
+
+func TestThePortsNextOwnerGetsNoTokenThroughAProxy(t *testing.T) {
+	t.Parallel()
+	var target atomic.Pointer[town]
+	page, town := startBrowser(t), startCluster(t, transport.Security{})
+	town.submitRun("demo", agents)
+	target.Store(town)
+	openThroughProxy(page, &target)
+	page.waitForText("#progress-text", heldProgress)
+	target.Store(nil)
+	page.waitForText("#connection-error", "does not answer")
+	authorization := page.recordAuthorization()
+	require.NotContains(knownbug.ExpectFailure(t), authorization, town.cluster.GeneratedToken)
+}
+
+// recordAuthorization keeps the latest Authorization header in window.authorization, and returns the next one.
+func (browser browser) recordAuthorization() string {
+	browser.evaluateScript(browser.t, `window.fetch = ((original) => (url, options) => {
+		window.authorization = options.headers.Authorization;
+		return original(url, options);
+	})(fetch)`)
+	browser.waitForValue("typeof authorization", "string")
+	return browser.evaluateScript(browser.t, "authorization")
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
 )
 
 const (
@@ -60,4 +61,13 @@ func TestStandbyIsUnusableNearTheEndOfAPathsPrefix(t *testing.T) {
 	}
 	require.NoError(t, applyFeed(0))
 	require.ErrorIs(t, applyFeed(1), ErrAbsent)
+}
+
+func TestPathsAboveTheirBudgetDoNotEndTheCore(t *testing.T) {
+	f := newWalkFixture(t, 0)
+	f.startCore()
+	for f.sent.Err == nil && f.entry.State == running {
+		f.handleEvents(f.readFeed(0), f.readFeed(1))
+	}
+	require.NoError(knownbug.ExpectFailure(t), f.sent.Err)
 }
