@@ -55,7 +55,7 @@ func TestMisspelledQueryParameterIsRefused(t *testing.T) {
 
 func TestWaitingReadsDoNotEachHoldTheRunsSettings(t *testing.T) {
 	longtest.SkipIfShort(t)
-	// Each lookup leaves a spec as garbage. With fewer reads, the server's heap ballast would permit more than limitMiB.
+	// Each lookup leaves a spec as garbage. With fewer reads, the heap ballast would permit more than limitMiB.
 	const readCount = 1500
 	var changes []object // 0.9 MiB in all
 	for index := range 900 {
