@@ -632,7 +632,9 @@ type Ledger struct {
 	// No part of the bound: what the next coordinator should know about the run's endpoints, by their hash.
 	EndpointLimits map[uint64]*EndpointLimits `protobuf:"bytes,14,rep,name=endpoint_limits,json=endpointLimits,proto3" json:"endpoint_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// No part of the bound either: the unsaved steps of a paused run that have had a response refused.
-	KeyVariants   []*KeyVariant `protobuf:"bytes,21,rep,name=key_variants,json=keyVariants,proto3" json:"key_variants,omitempty"`
+	KeyVariants []*KeyVariant `protobuf:"bytes,21,rep,name=key_variants,json=keyVariants,proto3" json:"key_variants,omitempty"`
+	// No part of the bound either: an unsaved step that was rejected while the service answered other steps.
+	RejectedStep  *RejectedStep `protobuf:"bytes,22,opt,name=rejected_step,json=rejectedStep,proto3" json:"rejected_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +753,65 @@ func (x *Ledger) GetKeyVariants() []*KeyVariant {
 	return nil
 }
 
+func (x *Ledger) GetRejectedStep() *RejectedStep {
+	if x != nil {
+		return x.RejectedStep
+	}
+	return nil
+}
+
+type RejectedStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Agent         int32                  `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	Step          int32                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejectedStep) Reset() {
+	*x = RejectedStep{}
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejectedStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejectedStep) ProtoMessage() {}
+
+func (x *RejectedStep) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejectedStep.ProtoReflect.Descriptor instead.
+func (*RejectedStep) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RejectedStep) GetAgent() int32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *RejectedStep) GetStep() int32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
 // KeyVariant is the Task.key_variant of a step's next attempt.
 type KeyVariant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -763,7 +824,7 @@ type KeyVariant struct {
 
 func (x *KeyVariant) Reset() {
 	*x = KeyVariant{}
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +836,7 @@ func (x *KeyVariant) String() string {
 func (*KeyVariant) ProtoMessage() {}
 
 func (x *KeyVariant) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +849,7 @@ func (x *KeyVariant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVariant.ProtoReflect.Descriptor instead.
 func (*KeyVariant) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyVariant) GetAgent() int32 {
@@ -833,7 +894,7 @@ type EndpointLimits struct {
 
 func (x *EndpointLimits) Reset() {
 	*x = EndpointLimits{}
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +906,7 @@ func (x *EndpointLimits) String() string {
 func (*EndpointLimits) ProtoMessage() {}
 
 func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +919,7 @@ func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointLimits.ProtoReflect.Descriptor instead.
 func (*EndpointLimits) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EndpointLimits) GetWindow() float32 {
@@ -932,7 +993,7 @@ type CostSample struct {
 
 func (x *CostSample) Reset() {
 	*x = CostSample{}
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1005,7 @@ func (x *CostSample) String() string {
 func (*CostSample) ProtoMessage() {}
 
 func (x *CostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1018,7 @@ func (x *CostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostSample.ProtoReflect.Descriptor instead.
 func (*CostSample) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CostSample) GetTotal() float64 {
@@ -1024,7 +1085,7 @@ type ReportedCosts struct {
 
 func (x *ReportedCosts) Reset() {
 	*x = ReportedCosts{}
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1097,7 @@ func (x *ReportedCosts) String() string {
 func (*ReportedCosts) ProtoMessage() {}
 
 func (x *ReportedCosts) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1110,7 @@ func (x *ReportedCosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedCosts.ProtoReflect.Descriptor instead.
 func (*ReportedCosts) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportedCosts) GetTotal() float64 {
@@ -1089,7 +1150,7 @@ type ModelChange struct {
 
 func (x *ModelChange) Reset() {
 	*x = ModelChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1162,7 @@ func (x *ModelChange) String() string {
 func (*ModelChange) ProtoMessage() {}
 
 func (x *ModelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1175,7 @@ func (x *ModelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelChange.ProtoReflect.Descriptor instead.
 func (*ModelChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ModelChange) GetMinStep() int32 {
@@ -1182,7 +1243,7 @@ type RunSpec struct {
 
 func (x *RunSpec) Reset() {
 	*x = RunSpec{}
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1255,7 @@ func (x *RunSpec) String() string {
 func (*RunSpec) ProtoMessage() {}
 
 func (x *RunSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1268,7 @@ func (x *RunSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSpec.ProtoReflect.Descriptor instead.
 func (*RunSpec) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunSpec) GetSeed() uint64 {
@@ -1358,7 +1419,7 @@ type ForkOrigin struct {
 
 func (x *ForkOrigin) Reset() {
 	*x = ForkOrigin{}
-	mi := &file_outstep_v1_run_proto_msgTypes[11]
+	mi := &file_outstep_v1_run_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1431,7 @@ func (x *ForkOrigin) String() string {
 func (*ForkOrigin) ProtoMessage() {}
 
 func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[11]
+	mi := &file_outstep_v1_run_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1444,7 @@ func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkOrigin.ProtoReflect.Descriptor instead.
 func (*ForkOrigin) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForkOrigin) GetRun() string {
@@ -1425,7 +1486,7 @@ type ParamChange struct {
 
 func (x *ParamChange) Reset() {
 	*x = ParamChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[12]
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1498,7 @@ func (x *ParamChange) String() string {
 func (*ParamChange) ProtoMessage() {}
 
 func (x *ParamChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[12]
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1511,7 @@ func (x *ParamChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParamChange.ProtoReflect.Descriptor instead.
 func (*ParamChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ParamChange) GetStep() int32 {
@@ -1497,7 +1558,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	mi := &file_outstep_v1_run_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1570,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	mi := &file_outstep_v1_run_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1583,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -1709,7 +1770,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aD\n" +
 	"\x16UnreservedAmountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xda\x06\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x99\a\n" +
 	"\x06Ledger\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12%\n" +
@@ -1724,7 +1785,8 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\fcost_samples\x18\n" +
 	" \x03(\v2#.outstep.v1.Ledger.CostSamplesEntryR\vcostSamples\x12O\n" +
 	"\x0fendpoint_limits\x18\x0e \x03(\v2&.outstep.v1.Ledger.EndpointLimitsEntryR\x0eendpointLimits\x129\n" +
-	"\fkey_variants\x18\x15 \x03(\v2\x16.outstep.v1.KeyVariantR\vkeyVariants\x1a?\n" +
+	"\fkey_variants\x18\x15 \x03(\v2\x16.outstep.v1.KeyVariantR\vkeyVariants\x12=\n" +
+	"\rrejected_step\x18\x16 \x01(\v2\x18.outstep.v1.RejectedStepR\frejectedStep\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aV\n" +
@@ -1733,7 +1795,10 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.CostSampleR\x05value:\x028\x01\x1a]\n" +
 	"\x13EndpointLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.outstep.v1.EndpointLimitsR\x05value:\x028\x01\"P\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.outstep.v1.EndpointLimitsR\x05value:\x028\x01\"8\n" +
+	"\fRejectedStep\x12\x14\n" +
+	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x05R\x04step\"P\n" +
 	"\n" +
 	"KeyVariant\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x12\n" +
@@ -1857,7 +1922,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
@@ -1868,71 +1933,73 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(*Reruns)(nil),              // 6: outstep.v1.Reruns
 	(*Reservation)(nil),         // 7: outstep.v1.Reservation
 	(*Ledger)(nil),              // 8: outstep.v1.Ledger
-	(*KeyVariant)(nil),          // 9: outstep.v1.KeyVariant
-	(*EndpointLimits)(nil),      // 10: outstep.v1.EndpointLimits
-	(*CostSample)(nil),          // 11: outstep.v1.CostSample
-	(*ReportedCosts)(nil),       // 12: outstep.v1.ReportedCosts
-	(*ModelChange)(nil),         // 13: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 14: outstep.v1.RunSpec
-	(*ForkOrigin)(nil),          // 15: outstep.v1.ForkOrigin
-	(*ParamChange)(nil),         // 16: outstep.v1.ParamChange
-	(*Model)(nil),               // 17: outstep.v1.Model
-	nil,                         // 18: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 19: outstep.v1.Reruns.UsageEntry
-	nil,                         // 20: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 21: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 22: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 23: outstep.v1.Reservation.MaxCostsEntry
-	nil,                         // 24: outstep.v1.Reservation.CostCeilingsEntry
-	nil,                         // 25: outstep.v1.Reservation.UnreservedAmountsEntry
-	nil,                         // 26: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 27: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 28: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 29: outstep.v1.Model.BudgetEntry
-	nil,                         // 30: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 31: outstep.v1.Model.MaxUsagePerCallEntry
-	(*OpenAI)(nil),              // 32: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 33: google.protobuf.Duration
+	(*RejectedStep)(nil),        // 9: outstep.v1.RejectedStep
+	(*KeyVariant)(nil),          // 10: outstep.v1.KeyVariant
+	(*EndpointLimits)(nil),      // 11: outstep.v1.EndpointLimits
+	(*CostSample)(nil),          // 12: outstep.v1.CostSample
+	(*ReportedCosts)(nil),       // 13: outstep.v1.ReportedCosts
+	(*ModelChange)(nil),         // 14: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 15: outstep.v1.RunSpec
+	(*ForkOrigin)(nil),          // 16: outstep.v1.ForkOrigin
+	(*ParamChange)(nil),         // 17: outstep.v1.ParamChange
+	(*Model)(nil),               // 18: outstep.v1.Model
+	nil,                         // 19: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 20: outstep.v1.Reruns.UsageEntry
+	nil,                         // 21: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 22: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 23: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 24: outstep.v1.Reservation.MaxCostsEntry
+	nil,                         // 25: outstep.v1.Reservation.CostCeilingsEntry
+	nil,                         // 26: outstep.v1.Reservation.UnreservedAmountsEntry
+	nil,                         // 27: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 28: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 29: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 30: outstep.v1.Model.BudgetEntry
+	nil,                         // 31: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 32: outstep.v1.Model.MaxUsagePerCallEntry
+	(*OpenAI)(nil),              // 33: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 34: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	14, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	15, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	13, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	18, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	14, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	19, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	8,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	6,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	19, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	20, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	21, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	22, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	23, // 10: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
-	24, // 11: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
-	25, // 12: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
-	26, // 13: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	27, // 14: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	28, // 15: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
-	9,  // 16: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
-	12, // 17: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
-	1,  // 18: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	17, // 19: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	16, // 20: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
-	15, // 21: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
-	2,  // 22: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	32, // 23: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	33, // 24: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	33, // 25: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	29, // 26: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	30, // 27: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	31, // 28: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	3,  // 29: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	7,  // 30: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	11, // 31: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	10, // 32: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	20, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	21, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	22, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	23, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	24, // 10: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
+	25, // 11: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
+	26, // 12: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
+	27, // 13: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	28, // 14: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	29, // 15: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	10, // 16: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
+	9,  // 17: outstep.v1.Ledger.rejected_step:type_name -> outstep.v1.RejectedStep
+	13, // 18: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
+	1,  // 19: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
+	18, // 20: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	17, // 21: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	16, // 22: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
+	2,  // 23: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	33, // 24: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	34, // 25: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	34, // 26: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	30, // 27: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	31, // 28: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	32, // 29: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	3,  // 30: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	7,  // 31: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	12, // 32: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	11, // 33: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -1948,7 +2015,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,6 +42,7 @@ func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallR
 	case pb.Outcome_OUTCOME_SUCCEEDED:
 		if retry == nil {
 			attempts.AddSuccess(now, call.startTime, uint64(call.id))
+			run.retries.newestSuccessStartTime = max(run.retries.newestSuccessStartTime, call.startTime)
 		}
 		run.observeSuccess(now, call)
 	case pb.Outcome_OUTCOME_INVALID, pb.Outcome_OUTCOME_FATAL:
@@ -139,7 +140,7 @@ func (run *Run) observeSuccess(now time.Duration, call *call) {
 	}
 	call.endpoint.ResetPath(&call.worker.Worker)
 	run.routes.ObserveSuccess(call.endpoint)
-	run.replay.observeSuccess(call.AgentStep)
+	run.replay.observeSuccess(call.AgentStep, now-call.startTime)
 	delete(run.retries.refusalsByPath, call.getPathKey())
 	call.worker.lastSuccess = pathOutcome{call.endpoint, now}
 	run.retries.lastSuccessTime, run.retries.quotaErrors = now, failureSeries{}

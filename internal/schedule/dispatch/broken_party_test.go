@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +54,27 @@ func TestARunKeepsItsRateWithOneBrokenURLAndUsesItAgainLater(t *testing.T) {
 				service.serveCalls(70 * time.Second)
 				assert.Zero(t, run.BuildCallMetrics().FailingEndpointCount)
 			})
+		}
+	}
+}
+
+func TestOneWorkingURLAmongManyThatRefusePausesNoRun(t *testing.T) {
+	hosts := strings.Split("abcdefghijkl", "")
+	for name, respond := range refusalsByName {
+		for _, shape := range townShapes {
+			for _, urlCount := range []int32{3, 6, 12} {
+				for _, healthyDuration := range []time.Duration{0, 10 * time.Second} {
+					t.Run(fmt.Sprint(name, shape, urlCount, healthyDuration), func(t *testing.T) {
+						service := newServiceWithoutRuns(t, 16, 2)
+						service.addColdRun(shape.agentCount, shape.spacing, buildModelAt(hosts[:urlCount]...))
+						service.serveCalls(healthyDuration)
+						service.injectFault(respond, func(start Start) bool { return start.URLIndex != urlCount-1 })
+						service.serveCalls(time.Minute)
+						assert.Greater(t, service.serveCalls(time.Minute), 20*int(min(shape.agentCount, 32)))
+						require.Empty(t, service.Pauses)
+					})
+				}
+			}
 		}
 	}
 }

@@ -246,7 +246,11 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 			break
 		}
 		step, target, measurement := run.ready.Take(now, isPrefetch)
-		if target.Worker == nil || run.yieldToRetryAfter(now, step.Agent, target) {
+		if target.Worker == nil {
+			continue
+		}
+		target = run.redirectRefusedStep(now, step.Agent, target, isPrefetch)
+		if run.yieldToRetryAfter(now, step.Agent, target) {
 			continue
 		}
 		dispatcher.startLimiter.countStart(now)

@@ -104,19 +104,29 @@ func TestARunAdvancesOnAServerThatAnswersOnlyLargeBatches(t *testing.T) {
 	require.Positive(knownbug.ExpectFailure(t), service.serveCalls(10*defaultTimeout), "successes in 10 timeouts")
 }
 
-func TestALastStepThatIsAlwaysRejectedPausesTheRun(t *testing.T) {
+// newServiceWithRejectedLaggard has a run whose only unfinished agent has been rejected for about a minute.
+func newServiceWithRejectedLaggard(t *testing.T) *service {
 	service := newServiceWithoutRuns(t, 2, 20)
-	run := service.addColdRun(20, 1000, buildModelAt("a"))
-	run.SetLastStep(3)
+	service.addColdRun(20, 1000, buildModelAt("a")).SetLastStep(3)
 	service.injectFault(func(start Start) (time.Duration, *pb.CallReport) {
 		if start.Step == 1 {
 			return 8 * time.Second, &pb.CallReport{} // The other agents finish meanwhile.
 		}
 		return rejectCall(0)
 	}, func(start Start) bool { return start.Agent == 0 })
-	service.serveCalls(time.Hour)
-	require.EqualValues(t, 19*3+1, run.savedStepCount)
+	service.serveCalls(time.Minute)
+	return service
+}
+
+func TestALastStepThatIsAlwaysRejectedPausesTheRun(t *testing.T) {
+	service := newServiceWithRejectedLaggard(t)
+	service.serveCalls(59 * time.Minute)
+	require.EqualValues(t, 19*3+1, service.runs[0].savedStepCount)
 	require.NotEmpty(t, service.Pauses, "pauses after 6 times retry_timeout")
+}
+
+func TestARejectedLastStepRepeatsNoSuccessfulCall(t *testing.T) {
+	require.Zero(knownbug.ExpectFailure(t), newServiceWithRejectedLaggard(t).serveCalls(time.Hour))
 }
 
 func TestASpentQuotaWithALongRetryAfterPausesTheRun(t *testing.T) {
@@ -187,6 +197,14 @@ func TestAStepThatAloneIsRejectedPausesTheRunAfterAFailoverToo(t *testing.T) {
 	require.Zero(t, service.serveCalls(9*time.Minute), "no other step is ready")
 	require.Empty(t, service.Pauses)
 	service.serveCalls(2 * time.Minute)
-	require.Len(knownbug.ExpectFailure(t), service.Pauses, 1)
+	require.Len(t, service.Pauses, 1)
 	assert.EqualValues(t, 7, service.Pauses[0].Step.Agent)
+}
+
+func TestARejectedLastStepPausesTheRunAfterAFailover(t *testing.T) {
+	service := newServiceWithRejectedLaggard(t)
+	service.failOver().SetLastStep(3)
+	service.addWorker(1, 8)
+	service.serveCalls(time.Hour)
+	require.Len(knownbug.ExpectFailure(t), service.Pauses, 1)
 }

@@ -6,6 +6,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/routing"
+	"outstep/internal/world"
 )
 
 // A refusal is an attempt that would end alike if it were repeated unchanged: an invalid response, or a fatal error
@@ -96,7 +97,7 @@ func (run *Run) hasOtherWorker(key pathKey, includesIdle bool) bool {
 }
 
 // isRefusedEverywhere reports whether a step has had minCount refusals that no worker or URL explains. They must
-// come from two workers and from two endpoints, if the run has that many that work.
+// come from every URL that works, and from two workers and two endpoints, if the run has that many that work.
 func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCount int) bool {
 	workerIDs := map[WorkerID]bool{}
 	var unexplained []pathKey
@@ -107,10 +108,12 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 		}
 	}
 	// These two limits bound the attempts at a step if the explanations are wrong.
-	if len(workerIDs) >= maxFailureCount || retry.refused.hasLasted(now, run.model.GetRetryTimeout().AsDuration()) {
+	hasUntriedURL := len(run.listUntriedRoutes(retry)) > 0
+	if len(workerIDs) >= maxFailureCount && !hasUntriedURL ||
+		retry.refused.hasLasted(now, run.model.GetRetryTimeout().AsDuration()) {
 		return true
 	}
-	if len(unexplained) < minCount {
+	if len(unexplained) < minCount || hasUntriedURL {
 		return false
 	}
 	first := unexplained[0]
@@ -120,4 +123,35 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 		return route.Endpoint != first.endpoint && route.IsWorking()
 	})
 	return (hasTwoWorkers || !run.hasOtherWorker(first, true)) && (hasTwoURLs || !hasOtherRoute)
+}
+
+// listUntriedRoutes returns the working routes whose entry in Model.Urls has not refused the step.
+func (run *Run) listUntriedRoutes(retry *retryState) []routing.Route {
+	hasRefused := map[int32]bool{}
+	for _, key := range retry.refusals {
+		if route, ok := run.routes.FindRoute(key.endpoint); ok {
+			hasRefused[route.URLIndex] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(run.routes.List()), func(route routing.Route) bool {
+		return hasRefused[route.URLIndex] || !route.IsWorking()
+	})
+}
+
+// redirectRefusedStep replaces target if it has refused the step, and a URL that has not is open.
+// A URL that refuses at once has the fewest calls, so several of them would pass a step among themselves.
+func (run *Run) redirectRefusedStep(
+	now time.Duration, agent world.AgentIndex, target routing.Placement, isPrefetch bool,
+) routing.Placement {
+	retry := run.agents[agent].retry
+	if retry == nil || len(retry.refusals) == 0 {
+		return target
+	}
+	untried := run.listUntriedRoutes(retry)
+	index := slices.IndexFunc(untried, func(route routing.Route) bool { return route.CanStartCall(now, isPrefetch) })
+	if index < 0 || slices.Contains(untried, target.Route) {
+		return target
+	}
+	run.dispatcher.cluster.OfferWorker(target.Worker)
+	return routing.Placement{Route: untried[index], Worker: untried[index].TakeWorker(isPrefetch)}
 }

@@ -11,24 +11,36 @@ import (
 )
 
 // Once all other agents wait for a rejected step, an outage of the service and a fault of that step look alike. The
-// first must be waited out, and the second must pause the run. So before that pause, a step that has succeeded is
-// sent again with its true input, and its result is discarded. In an outage this replay is rejected, and not billed.
-
-// A nearly spent quota admits single calls, so a step is blamed only after this many consecutive successful replays.
-const requiredReplayCount = 2
+// first must be waited out, and the second must pause the run. The first of these rules that applies decides:
+//
+//  1. New steps have repeatedly succeeded between the step's rejections, and none has failed since. It is at fault.
+//  2. A step that has succeeded is sent again with its true input, and its result is discarded. In an outage
+//     this replay is rejected, and not billed.
+//  3. No input is kept, as after a failover, or a cache answers the replay. The step is at fault if it is the suspect.
+const (
+	// A nearly spent quota admits single calls, so rule 2 needs this many consecutive successful replays.
+	requiredReplayCount = 2
+	// A replay is answered by a cache if it is this many times as fast as both its original and the mean call.
+	minCacheSpeedup = 8
+)
 
 // stepReplay is the state of that test for one run.
 type stepReplay struct {
 	// candidates were started with Start.KeepsInput. step is the first of them that has succeeded, or zero.
 	candidates []world.AgentStep
 	step       world.AgentStep
+	// originalLatency is that of step's successful call.
+	originalLatency time.Duration
+	// suspect, unless zero, was rejected while calls that began no earlier succeeded. The ledger has it too.
+	suspect world.AgentStep
 	// firstAttemptCount counts until step is set.
 	firstAttemptCount uint
 	isDue             bool
 	// call is the latest replay, or nil.
 	call *call
-	// successCount and nextTime, before which no replay starts, are reset by any other success of the run.
+	// These three are reset by any other success of the run. No replay starts before nextTime.
 	successCount int
+	isCached     bool
 	nextTime     time.Duration
 }
 
@@ -46,25 +58,66 @@ func (run *Run) keepsInput(started *call) bool {
 	return isCandidate
 }
 
-func (replay *stepReplay) observeSuccess(step world.AgentStep) {
+func (replay *stepReplay) observeSuccess(step world.AgentStep, latency time.Duration) {
 	if slices.Contains(replay.candidates, step) {
-		replay.step, replay.candidates = step, nil
+		replay.step, replay.originalLatency, replay.candidates = step, latency, nil
 	}
 	replay.resetResults()
 }
 
 func (replay *stepReplay) resetResults() {
-	replay.isDue, replay.successCount, replay.nextTime = false, 0, 0
+	replay.isDue, replay.isCached, replay.successCount, replay.nextTime = false, false, 0, 0
 }
 
-// confirmService reports whether the service is known to answer other steps. If not, it may request a replay.
-func (replay *stepReplay) confirmService(now time.Duration) bool {
-	if replay.successCount >= requiredReplayCount {
-		return true
+// collectEvidence follows each rejection of a step.
+func (run *Run) collectEvidence(now time.Duration, retry *retryState, isCausedByStep bool) {
+	if run.retries.newestSuccessStartTime >= retry.overtakenTime {
+		retry.overtakenCount, retry.overtakenTime = retry.overtakenCount+1, now
 	}
-	replay.isDue = replay.step.Step != 0 && now >= replay.nextTime &&
-		(replay.call == nil || replay.call.state == callEnded)
-	return false
+	hasLaterSuccess := retry.overtakenCount > 0 ||
+		run.retries.lastSuccessTime > retry.overtakenTime && run.retries.newestSuccessStartTime >= retry.firstStartTime
+	isRefuted := run.replay.nextTime > 0
+	if isCausedByStep && hasLaterSuccess && !isRefuted && run.callCounts.running+run.ready.Len() == 0 {
+		run.saveSuspect(retry.step)
+	}
+}
+
+// saveSuspect keeps an earlier suspect that is still unsaved.
+func (run *Run) saveSuspect(step world.AgentStep) {
+	if run.exportSuspect() == nil {
+		run.replay.suspect = step
+		run.ledger.RequireSave()
+	}
+}
+
+func (replay *stepReplay) importSuspect(saved *pb.RejectedStep) {
+	replay.suspect = world.AgentStep{Agent: world.AgentIndex(saved.GetAgent()), Step: world.Step(saved.GetStep())}
+}
+
+func (run *Run) exportSuspect() *pb.RejectedStep {
+	suspect := run.replay.suspect
+	if suspect.Step == 0 || run.board != nil && suspect.Step != run.getNextStep(suspect.Agent) {
+		return nil
+	}
+	return &pb.RejectedStep{Agent: int32(suspect.Agent), Step: int32(suspect.Step)}
+}
+
+// confirmStepFault reports whether a step's rejections are no outage. If that is unknown, it may request a replay.
+func (run *Run) confirmStepFault(now time.Duration, retry *retryState, isCausedByStep bool) bool {
+	switch replay := &run.replay; {
+	case isCausedByStep && retry.overtakenCount >= routing.FailureThreshold:
+		return true
+	case !isCausedByStep && 2*len(run.retries.states) > int(run.agentCount): // Most steps are rejected.
+		return false
+	case replay.successCount >= requiredReplayCount:
+		run.saveSuspect(retry.step)
+		return true
+	case replay.step.Step == 0 || replay.isCached:
+		return retry.step == replay.suspect
+	default:
+		replay.isDue = now >= replay.nextTime && (replay.call == nil || replay.call.state == callEnded)
+		return false
+	}
 }
 
 // startReplay starts a call that is canceled from the outset, and that its worker treats as an unconfirmed prediction.
@@ -86,9 +139,15 @@ func (run *Run) finishReplay(now time.Duration, ended *call, outcome pb.Outcome)
 	switch outcome {
 	case pb.Outcome_OUTCOME_CANCELED:
 	case pb.Outcome_OUTCOME_SUCCEEDED:
-		run.replay.successCount++
+		expectedLatency := min(run.replay.originalLatency, time.Duration(ended.endpoint.GetMeanLatency()))
+		run.replay.isCached = minCacheSpeedup*(now-ended.startTime) < expectedLatency
+		if !run.replay.isCached {
+			run.replay.successCount++
+		}
 		run.dispatcher.pending.Cancels = append(run.dispatcher.pending.Cancels, ended.getAssignment())
 	default:
 		run.replay.successCount, run.replay.nextTime = 0, now+run.getRejectionTimeout()
+		run.replay.suspect = world.AgentStep{}
+		run.ledger.RequireSave()
 	}
 }

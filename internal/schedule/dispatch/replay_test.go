@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
 )
 
 // requireRecovery lets an outage last for several retry timeouts, and ends it.
@@ -31,16 +34,14 @@ func TestAnOutageThatBeginsWithinTheStepOfACrowdCausesNoPause(t *testing.T) {
 }
 
 func TestAnOutageCausesNoPauseAfterAFailover(t *testing.T) {
-	service := newServiceWithoutRuns(t, 4, 8)
-	service.addColdRun(20, 1000, buildModelAt("a"))
-	service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == 7 })
-	service.serveCalls(5 * time.Minute)
+	service := newServiceWithRejectedLaggard(t)
 	service.respond = buildRejection(0)
 	run := service.failOver()
+	run.SetLastStep(3)
 	service.addWorker(1, 8)
 	service.serveCalls(time.Minute)
 	failure, _ := run.FindCurrentFailure()
-	require.EqualValues(t, 7, failure.Agent)
+	require.Equal(t, world.AgentStep{Step: 2}, failure.AgentStep)
 	service.requireRecovery(run)
 }
 
@@ -70,4 +71,50 @@ func TestARejectedStepPausesTheRunOnceTwoReplaysHaveSucceeded(t *testing.T) {
 	require.True(t, replays[0].Predicted, "its worker must not save it")
 	require.NotEqual(t, replays[0].KeyVariant, replays[1].KeyVariant)
 	require.Equal(t, run.savedStepCount+2, run.ledger.CountCalls())
+}
+
+func TestAStepThatOthersOvertakePausesTheRunWithoutAReplay(t *testing.T) {
+	service := newServiceWithoutRuns(t, 4, 8)
+	run := service.addColdRun(20, 1000, buildModelAt("a"))
+	service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == 7 })
+	successCount := service.serveCalls(15 * time.Minute)
+	require.Len(t, service.Pauses, 1)
+	require.EqualValues(t, run.savedStepCount, successCount)
+}
+
+func TestARejectedStepOfACrowdPausesTheRunWithoutAUsableReplay(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		for _, agent := range []world.AgentIndex{0, 7, 19} {
+			service := newServiceWithoutRuns(t, 4, 8)
+			service.addColdRun(20, 1, buildModelAt("a"))
+			rejected := world.AgentStep{Agent: agent, Step: 5}
+			service.injectFault(buildRejection(0), func(start Start) bool { return start.AgentStep == rejected })
+			service.answerReplaysFromCache()
+			service.serveCalls(20 * time.Second)
+			if hasFailover {
+				service.failOver().SetLastStep(rejected.Step)
+				service.addWorker(1, 8)
+			}
+			service.serveCalls(11 * time.Minute)
+			require.Len(t, service.Pauses, 1, "agent %d, hasFailover %t", agent, hasFailover)
+			require.Equal(t, rejected, *service.Pauses[0].Step)
+		}
+	}
+}
+
+func (service *service) answerReplaysFromCache() {
+	respond := service.respond
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if start.IsReplay {
+			return 20 * time.Millisecond, &pb.CallReport{}
+		}
+		return respond(start)
+	}
+}
+
+func TestAnOutageBehindACachingGatewayCausesNoPause(t *testing.T) {
+	service := newServiceWithRejectedLaggard(t)
+	service.respond = buildRejection(0)
+	service.answerReplaysFromCache()
+	service.requireRecovery(service.runs[0])
 }

@@ -37,6 +37,10 @@ type retryState struct {
 	retryTimes map[*routing.Endpoint]time.Duration
 	// rejected has only the rejections since the run's latest success.
 	billed, refused, rejected failureSeries
+	// overtakenCount times, a new step has started and succeeded between two rejections of this one. The latest
+	// such rejection, or else the first, was at overtakenTime.
+	overtakenCount int
+	overtakenTime  time.Duration
 	// refusals has the path of each failure in refused.
 	refusals []pathKey
 	// keyVariant counts the refused responses. previousError changes only after an invalid one.
@@ -77,7 +81,9 @@ type retryTable struct {
 	lastBilledFailure Pause
 	// lastSuccessTime is that of any call of the run.
 	lastSuccessTime time.Duration
-	// quotaErrors has the reports with MayBeQuotaExhausted since then.
+	// newestSuccessStartTime is the latest start of a first attempt that has succeeded.
+	newestSuccessStartTime time.Duration
+	// quotaErrors has the reports with MayBeQuotaExhausted since lastSuccessTime.
 	quotaErrors    failureSeries
 	quotaDelay     quotaDelay
 	refusalsByPath map[pathKey]pathRefusals
@@ -106,6 +112,7 @@ func (table *retryTable) resetFailures() {
 		*retry = retryState{
 			firstStartTime: retry.firstStartTime, keyVariant: retry.keyVariant, previousError: retry.previousError,
 			delayNumber: retry.delayNumber, step: retry.step,
+			overtakenCount: retry.overtakenCount, overtakenTime: retry.overtakenTime,
 		}
 	}
 	table.fireTimers(math.MaxInt64)
@@ -151,7 +158,7 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	run.callCounters.retryCount++
 	state := &run.agents[failed.Agent]
 	if state.retry == nil {
-		state.retry = &retryState{step: failed.AgentStep, firstStartTime: failed.startTime}
+		state.retry = &retryState{step: failed.AgentStep, firstStartTime: failed.startTime, overtakenTime: now}
 		run.retries.states[state.retry] = struct{}{}
 	}
 	retry := state.retry
@@ -167,6 +174,9 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	}
 	retry.endpoint, retry.minRetryTime = failed.endpoint, now+min(retryAfter, routing.MaxGlobalRetryAfter)
 	backoff := run.drawStepBackoff(now, failed, report.GetOutcome(), cause.isStep)
+	if isRefusal(report) && len(run.listUntriedRoutes(retry)) > 0 {
+		backoff = min(backoff, initialBackoff)
+	}
 	run.delayStep(failed.Agent, timers, now+retryAfter+backoff)
 }
 
@@ -206,9 +216,8 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 			retry.rejected = failureSeries{}
 		}
 		retry.rejected.addFailure(now)
-		// If most steps are rejected, a replay that succeeds may only come from a gateway's cache.
-		isException := isCausedByStep || 2*len(run.retries.states) <= int(run.agentCount)
-		if isException && retry.rejected.hasLasted(now, run.getRejectionTimeout()) && run.replay.confirmService(now) {
+		run.collectEvidence(now, retry, isCausedByStep)
+		if retry.rejected.hasLasted(now, run.getRejectionTimeout()) && run.confirmStepFault(now, retry, isCausedByStep) {
 			pauseRun(retry.rejected.formatSummary(now, "were rejected") + " although the service answered other steps")
 		}
 	case pb.Outcome_OUTCOME_INVALID:

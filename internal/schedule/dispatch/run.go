@@ -102,6 +102,7 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		GetAgent: func(agent world.AgentIndex) *order.Agent { return &run.agents[agent].Agent },
 	})
 	run.speculation = newSpeculation(run)
+	run.replay.importSuspect(entry.GetLedger().GetRejectedStep())
 	dispatcher.runs = append(dispatcher.runs, run)
 	run.activate()
 	run.SetModel(spec.GetModel())

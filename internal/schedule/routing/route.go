@@ -34,6 +34,11 @@ func (route Route) IsHealthy() bool {
 	return route.GetCondition() == ConditionHealthy || !route.table.hasHealthyRoute
 }
 
+// CanStartCall is IsOpen whatever the route's condition.
+func (route Route) CanStartCall(now time.Duration, isPrefetch bool) bool {
+	return route.canStartCall(now, isPrefetch)
+}
+
 // IsOpen reports whether a call can start now on a free slot, or with isPrefetch, as a waiting task.
 func (route Route) IsOpen(now time.Duration, isPrefetch bool) bool {
 	return route.canStartCall(now, isPrefetch) &&
