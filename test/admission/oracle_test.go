@@ -28,6 +28,7 @@ func (fixed *fixedController) ObserveStart(now time.Duration, _ admission.Start)
 func (*fixedController) ObserveEnd(time.Duration, admission.End)       {}
 func (*fixedController) FixConcurrency(int)                            {}
 func (*fixedController) AssumeCapacity(float64)                        {}
+func (*fixedController) DiscardFailures(time.Duration)                 {}
 func (*fixedController) CancelRetryAfter()                             {}
 func (*fixedController) Export(time.Duration) *pb.EndpointLimits       { return nil }
 func (*fixedController) Import(time.Duration, *pb.EndpointLimits) bool { return false }

@@ -171,6 +171,14 @@ func (controller *Adaptive) CancelRetryAfter() {
 	controller.throttle.pauseEndTime, controller.throttle.paceTime = 0, 0
 }
 
+// DiscardFailures implements Controller. The level rises from the current load, since the endpoint may have a limit.
+func (controller *Adaptive) DiscardFailures(now time.Duration) {
+	if throttle := &controller.throttle; throttle.isOn() {
+		throttle.restartAt(now, level{concurrency: throttle.getLoad() + minWindow, rate: throttle.rate})
+		throttle.isRising = true
+	}
+}
+
 // Export implements Controller.
 func (controller *Adaptive) Export(now time.Duration) *pb.EndpointLimits {
 	if !controller.hasMeasurements {

@@ -25,6 +25,8 @@ type Controller interface {
 	FixConcurrency(callCount int)
 	// CancelRetryAfter reports that an operator has resumed a run, for example after raising a quota.
 	CancelRetryAfter()
+	// DiscardFailures reports that the rejections and errors so far have concerned only calls that it no longer sees.
+	DiscardFailures(now time.Duration)
 	// Export returns the state with which a successor neither overloads the endpoint nor starts slowly, or nil.
 	Export(now time.Duration) *pb.EndpointLimits
 	// Import adopts a predecessor's state unless that is nil or the controller has its own.
@@ -96,6 +98,11 @@ type Limits struct {
 	IsFixed bool
 	// HasQueue is set if there is evidence that calls wait at the endpoint.
 	HasQueue bool
+}
+
+// IsThrottled reports whether rejections or errors have lowered the limits.
+func (limits *Limits) IsThrottled() bool {
+	return limits.MaxAssignedCount == 0 && limits.MaxRunningCount > 0
 }
 
 // AdmitsCall reports whether a call may join runningCount others.

@@ -5,6 +5,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
+	"outstep/internal/schedule/routing"
 )
 
 // Slots are only a ceiling. A call starts when the admission.Controller of its endpoint admits it. This file
@@ -17,6 +18,12 @@ const (
 	defaultTimeout = time.Minute
 )
 
+// isolatedStart is the start of a call, as the controller of an isolation has seen it.
+type isolatedStart struct {
+	*routing.Isolation
+	snapshot admission.Snapshot
+}
+
 // admitCall precedes the moment at which a call is counted as running.
 func (dispatcher *Dispatcher) admitCall(now time.Duration, call *call) {
 	call.worker.ResponseGap.ObserveStart(now, call.worker.BusySlotCount)
@@ -28,8 +35,14 @@ func (dispatcher *Dispatcher) admitCall(now time.Duration, call *call) {
 	call.snapshot = endpoint.ObserveStart(now, admission.Start{
 		RunningCount: endpoint.RunningCount, IsAdopted: !call.isStartTimeKnown,
 	})
-	if call.isStartTimeKnown {
-		dispatcher.scheduleDecision(now, endpoint.GetLimits().NextStartTime)
+	if !call.isStartTimeKnown {
+		return
+	}
+	dispatcher.scheduleDecision(now, endpoint.GetLimits().NextStartTime)
+	if isolation := call.run.routes.FindIsolation(endpoint); isolation != nil && !call.isWaiting {
+		snapshot := isolation.ObserveStart(now, admission.Start{RunningCount: isolation.RunningCount})
+		call.isolated = &isolatedStart{isolation, snapshot}
+		dispatcher.scheduleDecision(now, isolation.GetLimits().NextStartTime)
 	}
 }
 
@@ -67,6 +80,11 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	if isRejected && report.GetHttpStatus() != statusConflict {
 		end.StepRetryAfter = report.GetRetryAfter().AsDuration()
 	}
+	run.updateIsolation(now, call, end)
+	isFastFailure := isRejected || end.Outcome == pb.Outcome_OUTCOME_FAILED && !end.HasTimedOut || end.IsStepFailure
+	if isFastFailure && run.routes.FindIsolation(endpoint) != nil {
+		end.Outcome, end.IsStepFailure, end.StepRetryAfter = pb.Outcome_OUTCOME_CANCELED, false, 0
+	}
 
 	if report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
 		run.bypass.isActive, run.bypass.startCount = false, 0
@@ -84,11 +102,23 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	}
 }
 
+func (run *Run) updateIsolation(now time.Duration, call *call, end admission.End) {
+	if isolated := call.isolated; isolated != nil {
+		end.Snapshot, end.RunningCount = isolated.snapshot, isolated.RunningCount
+		end.RetryAfter = routing.GetSharedRetryAfter(end.StepRetryAfter, run.rejections.countsByEndpoint[call.endpoint])
+		isolated.ObserveEnd(now, end)
+		run.dispatcher.scheduleDecision(now, isolated.GetLimits().NextStartTime)
+	}
+}
+
 // cancelRetryAfter lets an operator who has raised a quota override a long Retry-After.
 func (run *Run) cancelRetryAfter() {
 	run.rejections = runRejections{}
 	for _, route := range run.routes.List() {
 		route.UpdateController(admission.Controller.CancelRetryAfter)
+		if isolation := run.routes.FindIsolation(route.Endpoint); isolation != nil {
+			isolation.CancelRetryAfter()
+		}
 	}
 }
 

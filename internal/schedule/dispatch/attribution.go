@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,8 +15,8 @@ import (
 //
 //	cause     evidence                                      action
 //	step      it keeps failing while new steps succeed      it alone backs off, and finally pauses its run
-//	run       its calls are rejected, and another run's     it alone backs off, and then makes one call at a time
-//	          calls to that endpoint are not
+//	run       its calls are rejected or fail, and another   it alone backs off, and then makes one call at a time
+//	          run's calls to that endpoint do not
 //	path      one worker's calls to one endpoint fail       that worker gets no calls to that endpoint
 //	route     one endpoint serves no call of one run        that run avoids it while another one works
 //	endpoint  all its calls fail                            routing avoids it, its Retry-After applies to
@@ -52,13 +53,21 @@ func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallR
 		}
 	case pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED:
 		cause.isStep = retry != nil && outcome != pb.Outcome_OUTCOME_UNREACHABLE &&
-			retry.failureCount+1 >= routing.FailureThreshold && attempts.HaveSucceededSince(retry.firstStartTime)
+			retry.failureCount+1 >= routing.FailureThreshold && attempts.HaveSucceededSince(retry.firstStartTime) &&
+			run.retries.newestSuccessStartTime >= retry.firstStartTime
 		if outcome == pb.Outcome_OUTCOME_REJECTED && report.GetHttpStatus() != statusConflict {
 			run.countRejection(now, call, report, cause.isStep)
 			// The controller of an endpoint that rejects all calls would take a hidden rejection for an accepted poll.
 			cause.isRun = run.rejections.isCausedByRun && !call.endpoint.IsRejecting()
+		} else if !cause.isStep && run.isErrorOfAnyPath(now, call, outcome) {
+			run.countRejection(now, call, report, false)
+			cause.isRun = run.rejections.isCausedByRun
 		} else { // A server that answers only batches lets every single call time out.
 			run.rejections.isCausedByRun = false
+			// Only other runs were answered in the second half of the call.
+			halfTime := call.startTime + run.timeout/2
+			cause.isRun = run.hasTimedOut(now, call, outcome) && call.endpoint.ProgressTime > halfTime &&
+				run.retries.lastSuccessTime < halfTime
 		}
 		if !cause.isStep {
 			run.countRouteFailure(now, call, report)
@@ -89,7 +98,7 @@ func (run *Run) countRouteFailure(now time.Duration, call *call, report *pb.Call
 	}
 }
 
-// runRejections describes the rejections of a run's calls since its latest success.
+// runRejections describes the rejections and errors of a run's calls since its latest success.
 type runRejections struct {
 	count int
 	// isCausedByRun applies to the latest one. The run then starts no call before retryTime.
@@ -97,6 +106,20 @@ type runRejections struct {
 	retryTime     time.Duration
 	// countsByEndpoint, which may be nil, has those since the run's latest success at each endpoint.
 	countsByEndpoint map[*routing.Endpoint]int
+	// errorWorkerID, unless 0, had the first error. hasSeveralWorkers is set once another has had one.
+	errorWorkerID     WorkerID
+	hasSeveralWorkers bool
+}
+
+// isErrorOfAnyPath reports whether a call has ended in an error that is no timeout, and that no worker explains.
+func (run *Run) isErrorOfAnyPath(now time.Duration, call *call, outcome pb.Outcome) bool {
+	if outcome != pb.Outcome_OUTCOME_FAILED || run.hasTimedOut(now, call, outcome) {
+		return false
+	}
+	rejections, id := &run.rejections, WorkerID(call.worker.ID)
+	rejections.errorWorkerID = cmp.Or(rejections.errorWorkerID, id)
+	rejections.hasSeveralWorkers = rejections.hasSeveralWorkers || id != rejections.errorWorkerID
+	return rejections.hasSeveralWorkers || len(run.dispatcher.workers) == 1
 }
 
 // countRejection presumes that the run is the cause, as with a key that is over its quota, while another run has
@@ -122,7 +145,12 @@ func (run *Run) countRejection(now time.Duration, call *call, report *pb.CallRep
 		})
 	if rejections.isCausedByRun {
 		retryAfter := routing.GetSharedRetryAfter(report.GetRetryAfter().AsDuration(), rejections.count)
-		rejections.retryTime = now + retryAfter + run.dispatcher.drawBackoff(rejections.count)
+		backoff := run.dispatcher.drawBackoff(rejections.count)
+		if report.GetOutcome() == pb.Outcome_OUTCOME_FAILED {
+			// This is the rate at which suspended paths would allow calls. A lower one would delay the run's pause.
+			backoff /= time.Duration(max(1, run.dispatcher.statistics.SlotCount))
+		}
+		rejections.retryTime = now + retryAfter + backoff
 		run.dispatcher.scheduleDecision(now, rejections.retryTime)
 	}
 }
@@ -234,6 +262,28 @@ func (dispatcher *Dispatcher) hasAlternativePath(suspension pathSuspension) bool
 	return false
 }
 
+func (run *Run) isAnswered(now time.Duration) bool {
+	return now >= run.hangEndTime && run.routes.HasAnsweredRoute()
+}
+
+func (run *Run) countUsableSlots() int {
+	return int(min(int64(run.agentCount), run.getRemainingStepCount()))
+}
+
+// getFairShare divides the slots among the running runs, after those that cannot use an equal share.
+func (dispatcher *Dispatcher) getFairShare(runningCount int) int {
+	slotCount, largeCount := dispatcher.statistics.SlotCount, runningCount
+	for _, run := range dispatcher.activeRuns {
+		if run.isRunning() && run.countUsableSlots()*runningCount < dispatcher.statistics.SlotCount {
+			slotCount, largeCount = slotCount-run.countUsableSlots(), largeCount-1
+		}
+	}
+	if largeCount == 0 {
+		return dispatcher.statistics.SlotCount
+	}
+	return (slotCount + largeCount - 1) / largeCount
+}
+
 // limitSlots sets each Run.maxSlotCount. A call to an endpoint that is failing, or has never answered, may hold
 // its slot until model.timeout. So a run with only such endpoints leaves the other runs all slots that they can use.
 func (dispatcher *Dispatcher) limitSlots(now time.Duration) {
@@ -242,21 +292,25 @@ func (dispatcher *Dispatcher) limitSlots(now time.Duration) {
 		if run.isRunning() {
 			runCount++
 		}
-		if run.isRunning() && run.routes.HasWorkingRoute(false) {
-			neededCount += int(min(int64(run.agentCount), run.getRemainingStepCount()))
+		if run.isRunning() && run.isAnswered(now) {
+			neededCount += run.countUsableSlots()
 		}
 	}
+	fairShare := dispatcher.getFairShare(runCount)
 	for _, run := range dispatcher.activeRuns {
-		run.maxSlotCount = math.MaxInt
 		// Runs that start together, as after a failover, get equal shares whichever model answers first.
 		run.wasUncontended = run.isRunning() && (run.wasUncontended || neededCount == 0)
 		// A run that fits in its equal share cannot take more when a neighbor frees slots, so it may be only slow.
-		fitsInShare := int(run.agentCount)*len(dispatcher.activeRuns) <= slotCount
-		if neededCount > 0 && !run.routes.HasWorkingRoute(run.wasUncontended || fitsInShare) {
-			run.maxSlotCount = max(1, slotCount/slotsPerProbe, slotCount-neededCount)
-		} else if neededCount > 0 && !run.routes.HasWorkingRoute(false) {
+		switch fitsInShare := int(run.agentCount)*len(dispatcher.activeRuns) <= slotCount; {
+		case neededCount == 0 && now < run.hangEndTime && runCount > 1:
+			run.maxSlotCount = fairShare
+		case neededCount == 0 || run.isAnswered(now):
+			run.maxSlotCount = math.MaxInt
+		case run.routes.HasWorkingRoute(run.wasUncontended || fitsInShare):
 			// It would keep any further slot that it took while a neighbor waited briefly, as for its ledger.
-			run.maxSlotCount = max((slotCount+runCount-1)/runCount, slotCount-neededCount)
+			run.maxSlotCount = max(fairShare, slotCount-neededCount)
+		default:
+			run.maxSlotCount = max(1, slotCount/slotsPerProbe, slotCount-neededCount)
 		}
 		if rejections := &run.rejections; rejections.isCausedByRun {
 			run.maxSlotCount = 1

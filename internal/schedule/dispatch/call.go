@@ -70,6 +70,8 @@ type call struct {
 	endpoint  *routing.Endpoint
 	startTime time.Duration
 	snapshot  admission.Snapshot
+	// isolated is nil unless the call has started under an isolation of its run.
+	isolated *isolatedStart
 	// isStartTimeKnown is set if startTime is when the call was sent to its endpoint.
 	isStartTimeKnown bool
 	// isWaiting is set while the call is in worker.waiting.
@@ -174,6 +176,9 @@ func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 			call.endpoint.CallCount += delta
 			if !call.isWaiting {
 				call.endpoint.RunningCount += delta
+			}
+			if call.isolated != nil {
+				call.isolated.RunningCount += delta
 			}
 		}
 	}

@@ -96,8 +96,8 @@ type Dispatcher struct {
 	timers           timerHeap
 	random           *rand.Rand
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
-	recheckQueue        []*call
-	nextUnsavedScanTime time.Duration
+	recheckQueue                          []*call
+	nextUnsavedScanTime, nextHangScanTime time.Duration
 	// holdEndTimes, which may be nil, has the workers whose results were abandoned. It outlasts their sessions.
 	holdEndTimes map[WorkerID]time.Duration
 	// disconnectedWorkers has the ended sessions with unreportedCalls.

@@ -27,34 +27,6 @@ func TestTheRetryAfterOfARemovedURLEnds(t *testing.T) {
 		"lowest clock after 10 minutes at a new URL")
 }
 
-// countSuccessesOfRun serves calls for duration, and returns the number that succeeded in run.
-func (service *service) countSuccessesOfRun(run *Run, duration time.Duration) int {
-	previousCount := run.savedStepCount
-	service.serveCalls(duration)
-	return int(run.savedStepCount - previousCount)
-}
-
-func TestARunKeepsItsShareBesideOneThatFailsAtTheSameURL(t *testing.T) {
-	service := newServiceWithoutRuns(t, 2, 20)
-	service.injectFault(buildResponder(time.Millisecond, pb.Outcome_OUTCOME_FAILED),
-		func(start Start) bool { return start.Run == 1 })
-	service.addColdRun(200, 1000, buildModelAt("a"))
-	service.serveCalls(time.Second)
-	healthy := service.addColdRun(200, 1000, buildModelAt("a"))
-	service.serveCalls(20 * time.Second)
-	require.Greater(knownbug.ExpectFailure(t), service.countSuccessesOfRun(healthy, 40*time.Second), 10*40,
-		"calls of 1 s on 40 slots in 40 s")
-}
-
-func TestACrowdKeepsItsSlotsWhenAnotherRunBeginsToHang(t *testing.T) {
-	service := newServiceWithoutRuns(t, 2, 20)
-	crowd := service.addColdRun(10, 1, buildModelAt("a"))
-	service.addColdRun(200, 1000, buildModelAt("b"))
-	healthyCount := service.countSuccessesOfRun(crowd, 50*time.Second)
-	service.injectFault(respondWithTimeout, func(start Start) bool { return start.Run == 2 })
-	require.Greater(knownbug.ExpectFailure(t), service.countSuccessesOfRun(crowd, 50*time.Second), healthyCount/2)
-}
-
 func TestTheCallsPerEndpointOfAPausedRunLimitsNoOther(t *testing.T) {
 	service, model := newServiceWithoutRuns(t, 2, 20), buildModelAt("a")
 	model.CallsPerEndpoint = 1

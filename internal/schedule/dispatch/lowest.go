@@ -55,8 +55,7 @@ func (run *Run) updateBypass() (meanSeconds float64) {
 func (run *Run) checkWindows(now, typicalLatency time.Duration) {
 	bypass, meanSeconds := &run.bypass, run.updateBypass()
 	bypass.needsFreeSlots = slices.ContainsFunc(run.routes.List(), func(route routing.Route) bool {
-		limits := route.GetLimits()
-		return limits.MaxAssignedCount == 0 && limits.MaxRunningCount > 0 && route.IsHealthy() ||
+		return route.GetLimits().IsThrottled() && route.IsHealthy() ||
 			route.GetCondition() == routing.ConditionDown && route.RunningCount >= routing.FailureThreshold
 	})
 	latency := max(typicalLatency, numeric.ConvertSeconds(meanSeconds))

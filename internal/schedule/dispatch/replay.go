@@ -74,8 +74,7 @@ func (run *Run) collectEvidence(now time.Duration, retry *retryState, isCausedBy
 	if run.retries.newestSuccessStartTime >= retry.overtakenTime {
 		retry.overtakenCount, retry.overtakenTime = retry.overtakenCount+1, now
 	}
-	hasLaterSuccess := retry.overtakenCount > 0 ||
-		run.retries.lastSuccessTime > retry.overtakenTime && run.retries.newestSuccessStartTime >= retry.firstStartTime
+	hasLaterSuccess := retry.overtakenCount > 0 || run.retries.lastSuccessTime > retry.overtakenTime
 	isRefuted := run.replay.nextTime > 0
 	if isCausedByStep && hasLaterSuccess && !isRefuted && run.callCounts.running+run.ready.Len() == 0 {
 		run.saveSuspect(retry.step)

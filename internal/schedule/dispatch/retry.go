@@ -217,7 +217,8 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 		}
 		retry.rejected.addFailure(now)
 		run.collectEvidence(now, retry, isCausedByStep)
-		if retry.rejected.hasLasted(now, run.getRejectionTimeout()) && run.confirmStepFault(now, retry, isCausedByStep) {
+		if retry.rejected.hasLasted(now, run.getRejectionTimeout()) &&
+			run.confirmStepFault(now, retry, isCausedByStep) {
 			pauseRun(retry.rejected.formatSummary(now, "were rejected") + " although the service answered other steps")
 		}
 	case pb.Outcome_OUTCOME_INVALID:

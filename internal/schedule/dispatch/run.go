@@ -43,6 +43,8 @@ type Run struct {
 	maxSlotCount int
 	// wasUncontended is set if the run has been running while no run had a working endpoint.
 	wasUncontended bool
+	// Until hangEndTime, the run borrows no slot that another one can use. See preemptHungCalls.
+	hangEndTime time.Duration
 	// disconnectedCalls holds the attached calls that no worker holds.
 	disconnectedCalls map[*call]struct{}
 	// unreportedCallCount counts the run's calls in any worker.unreportedCalls.

@@ -77,11 +77,8 @@ func (run *Run) admitRepeat(now time.Duration, stalled *call, gap *routing.Respo
 }
 
 func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWorkers []*worker) {
-	var longestLatency time.Duration
-	for _, route := range run.routes.List() {
-		longestLatency = max(longestLatency, route.GetLongestLatency())
-	}
-	threshold, hasLongGap := max(minStallDuration, longestLatency+longestLatency/8), false
+	threshold, longestLatency := run.getStallThreshold()
+	hasLongGap := false
 	endpointThreshold := max(threshold, maxSlowLatencyRatio*typicalLatency)
 	for _, route := range run.routes.List() {
 		hasLongGap = hasLongGap || route.ResponseGap.Exceeds(now, route.RunningCount, endpointThreshold)
@@ -176,8 +173,11 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 		}
 	}
 	var lowestLatency time.Duration
+	var running []*Run
+	hasReadySteps := map[*routing.Table]bool{}
 	for _, run := range dispatcher.activeRuns {
 		if run.isRunning() {
+			running, hasReadySteps[run.routes] = append(running, run), run.ready.Len() > 0
 			typicalLatency := run.routes.GetTypicalLatency()
 			run.routes.CheckHealth(now, typicalLatency, run.ready.GetNextMoveTime())
 			run.endExcludedDelays(now)
@@ -186,6 +186,8 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 			lowestLatency = min(cmp.Or(lowestLatency, math.MaxInt64), max(1, typicalLatency))
 		}
 	}
+	routing.CheckIsolations(now, hasReadySteps)
+	dispatcher.preemptHungCalls(now, running)
 	dispatcher.statistics.ReportInterval = dispatcher.selectReportInterval()
 	dispatcher.nextHealthCheckTime = now + max(healthCheckInterval, lowestLatency/maxHealthChecksPerLatency)
 }

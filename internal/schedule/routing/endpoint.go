@@ -48,6 +48,7 @@ type Endpoint struct {
 	// limits is the controller's latest result.
 	limits     admission.Limits
 	fixedLimit *fixedLimit
+	backoff    isolationBackoff
 	health
 }
 

@@ -88,7 +88,15 @@ func GetSharedRetryAfter(retryAfter time.Duration, rejectionCount int) time.Dura
 // answered one. With includesUntested, an endpoint that has yet to answer counts too.
 func (table *Table) HasWorkingRoute(includesUntested bool) bool {
 	return slices.ContainsFunc(table.routes, func(route Route) bool {
-		return (route.hasSucceeded || includesUntested) && !route.IsFailing() && !route.IsRejecting()
+		return (route.hasSucceeded || includesUntested) && !route.IsFailing() && !route.IsRejecting() &&
+			route.failures.count-route.failures.rejectionCount < FailureThreshold
+	})
+}
+
+// HasAnsweredRoute is HasWorkingRoute from the outcomes of the run's own calls.
+func (table *Table) HasAnsweredRoute() bool {
+	return slices.ContainsFunc(table.routes, func(route Route) bool {
+		return route.limit.hasSucceeded && route.failures.count < FailureThreshold
 	})
 }
 
@@ -254,7 +262,7 @@ func (route Route) scheduleProbe(now time.Duration) {
 // findProbe returns the index in dueProbes of an endpoint that can start a call, or -1.
 func (table *Table) findProbe(now time.Duration, isPrefetch bool) int {
 	return slices.IndexFunc(table.dueProbes, func(due Route) bool {
-		return now >= due.failures.minProbeTime && due.canStartCall(now, isPrefetch)
+		return now >= due.failures.minProbeTime && due.CanStartCall(now, isPrefetch)
 	})
 }
 

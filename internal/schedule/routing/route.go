@@ -11,6 +11,7 @@ type Route struct {
 	*Endpoint
 	table    *Table
 	failures *routeFailures
+	limit    *runLimit
 	// URLIndex is an index of Model.Urls.
 	URLIndex int32
 }
@@ -36,18 +37,18 @@ func (route Route) IsHealthy() bool {
 
 // CanStartCall is IsOpen whatever the route's condition.
 func (route Route) CanStartCall(now time.Duration, isPrefetch bool) bool {
-	return route.canStartCall(now, isPrefetch)
+	return route.canStartCall(now, isPrefetch) && route.limit.isolation.admitsCall(now, isPrefetch)
 }
 
 // IsOpen reports whether a call can start now on a free slot, or with isPrefetch, as a waiting task.
 func (route Route) IsOpen(now time.Duration, isPrefetch bool) bool {
-	return route.canStartCall(now, isPrefetch) &&
+	return route.CanStartCall(now, isPrefetch) &&
 		(route.IsHealthy() || route.GetCondition() == ConditionSlow && !isPrefetch && !route.hasBetterRoute(now))
 }
 
 func (slow Route) hasBetterRoute(now time.Duration) bool {
 	return slices.ContainsFunc(slow.table.routes, func(other Route) bool {
-		return other.GetCondition() == ConditionHealthy && other.canStartCall(now, false) &&
+		return other.GetCondition() == ConditionHealthy && other.CanStartCall(now, false) &&
 			(!other.IsSaturated() || other.CallCount <= slow.CallCount)
 	})
 }

@@ -38,6 +38,7 @@ func GetSuspensionAfter(duration time.Duration) time.Duration { return min(MaxSu
 func (table *Table) ObserveSuccess(endpoint *Endpoint) {
 	if route, ok := table.FindRoute(endpoint); ok {
 		*route.failures = routeFailures{}
+		route.limit.observeOutcome(pb.Outcome_OUTCOME_SUCCEEDED)
 	}
 }
 
@@ -49,6 +50,7 @@ func (table *Table) ObserveFailure(
 	if !ok {
 		return false
 	}
+	route.limit.observeOutcome(report.GetOutcome())
 	failures := route.failures
 	if failures.count == 0 {
 		failures.firstTime = now

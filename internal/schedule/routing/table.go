@@ -2,6 +2,7 @@ package routing
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -89,9 +90,9 @@ func (table *Table) addRoutes(host *machine) {
 		cluster.endpoints[key].UpdateController(func(controller admission.Controller) {
 			controller.AssumeCapacity(float64(table.model.GetMaxConcurrentCalls()) / float64(len(urls)))
 		})
-		added := Route{cluster.endpoints[key], table, &routeFailures{}, int32(index)}
+		added := Route{cluster.endpoints[key], table, &routeFailures{}, &runLimit{}, int32(index)}
 		if previous, ok := table.FindRoute(added.Endpoint); ok {
-			added.failures = previous.failures
+			added.failures, added.limit = previous.failures, previous.limit
 		}
 		table.routes = append(table.routes, added)
 		table.version++
@@ -189,11 +190,25 @@ func (table *Table) FindFullRoute(now time.Duration) (best Route, ok bool) {
 		limits := &candidate.limits
 		if float64(candidate.RunningCount) >= limits.MaxRunningCount && !limits.IsFixed &&
 			now >= limits.NextStartTime && candidate.IsHealthy() && candidate.pool.peek() != nil &&
-			(!ok || candidate.CallCount < best.CallCount) {
+			candidate.limit.isolation.admitsCall(now, false) && (!ok || candidate.CallCount < best.CallCount) {
 			best, ok = candidate, true
 		}
 	}
 	return best, ok
+}
+
+// CountAdmittedCalls returns the further calls that the limits of the healthy endpoints allow, whatever the slots.
+func (table *Table) CountAdmittedCalls(now time.Duration) (count int) {
+	for _, route := range table.routes {
+		switch limits := &route.limits; {
+		case !route.IsHealthy() || !limits.AdmitsCall(now, route.RunningCount):
+		case limits.IsThrottled():
+			count++
+		default:
+			count += int(math.Ceil(min(limits.MaxRunningCount, math.MaxInt32))) - route.RunningCount
+		}
+	}
+	return count
 }
 
 // FindOtherRoute returns the least loaded open route that does not lead to excluded.
