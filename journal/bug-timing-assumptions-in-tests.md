@@ -1,4 +1,4 @@
-# Eight tests failed intermittently
+# Tests failed intermittently
 
 **Found.** A model tester of the test suite saw `make race` fail on unchanged code, and reproduced each failure with an injected delay.
 
@@ -24,6 +24,10 @@ got that port and answered, which failed both tests. The port is now reserved.
 **An eighth.** In `TestHost_NewServersWithDifferentPeersDoNotStopEachOther`, a server whose only peers refuse it stops after 2 s, as
 designed, unless the restarting cluster reaches it first. It once did not. The test now runs in virtual time.
 The race detector crashed in that bubble, so the tests of hosts in virtual time use one processor, with which 179 runs passed.
+
+**A ninth.** `TestHost_RestoredReplicasContinueAfterTheirShardHasMoved` stopped three nodes in turn with a healing delay of 500 ms. If
+the first took longer to stop, the others correctly healed its replica onto the fourth. 239 runs under load did not show that, but a delay
+of 2 s after the first stop did in 5 of 5. Healing is now off before the fourth node starts.
 
 **Remaining.** The tests of `internal/worker` and `internal/rpc/routing` use real leases of 2 s and real probe timeouts, and can fail
 on a machine that starves them for that long.

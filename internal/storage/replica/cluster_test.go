@@ -411,6 +411,7 @@ func (c *testCluster) write(shard, entryCount int) {
 		group := c.nodes[id].host.GetGroup(shard)
 		appliedCount := group.machines.getCurrent().getState().EntryCount
 		require.GreaterOrEqual(c.t, appliedCount, acknowledgedCount, "the leader lacks acknowledged entries")
+		require.LessOrEqual(c.t, appliedCount, expected.EntryCount, "the leader has unexpected entries")
 		if appliedCount == expected.EntryCount {
 			return
 		}

@@ -139,12 +139,17 @@ func TestHost_RestoredReplicasContinueAfterTheirShardHasMoved(t *testing.T) {
 		c.start(id)
 	}
 	c.writeUntilPlacedOn(1, 2, 4)
-	c.start(3)
+	// Healing ends while it has no target. Otherwise a node that stalls or stops first would be healed onto node 3.
+	c.stopAll()
+	for _, node := range c.nodes {
+		node.config.HealingDelay = 0
+	}
+	c.startAll()
 	c.waitUntil("node 3 has deleted its replica", func() bool { return c.nodes[3].host.GetGroup(0) == nil })
 
 	c.stop(1, 2, 4)
 	for id, backup := range backups {
-		c.nodes[id].config.Directory, c.nodes[id].config.HealingDelay = backup, 0
+		c.nodes[id].config.Directory = backup
 		c.start(id)
 	}
 	c.expected[0] = expected
