@@ -48,7 +48,7 @@ func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallR
 		run.observeSuccess(now, call)
 	case pb.Outcome_OUTCOME_INVALID, pb.Outcome_OUTCOME_FATAL:
 		cause.isWorker = isRefusal(report) && run.countRefusal(now, call, report)
-		if !cause.isWorker && !report.GetIsTruncationProbe() {
+		if !cause.isWorker && !report.GetIsTruncationProbe() && !retry.continuesChain(report) {
 			run.countRouteFailure(now, call, report)
 		}
 	case pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED:

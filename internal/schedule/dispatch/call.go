@@ -81,6 +81,8 @@ type call struct {
 	kind  callKind
 	// isAdopted is set if an earlier session of the worker started the call.
 	isAdopted bool
+	// precedesRestart is set by restartChains.
+	precedesRestart bool
 	// adoptionCount sessions have announced the call's result while its step was released, the first at adoptionTime.
 	adoptionCount int32
 	adoptionTime  time.Duration
@@ -129,6 +131,9 @@ func (run *Run) startCall(
 	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step, URLIndex: target.URLIndex}
 	start.KeepsInput = run.keepsInput(started)
 	if retry := run.agents[step.Agent].retry; retry != nil {
+		if kind == kindOrdinary && retry.chain.endpoint != target.Endpoint {
+			retry.restartChain()
+		}
 		start.KeyVariant, start.PreviousError = retry.keyVariant, retry.previousError
 	}
 	start.KeyVariant += run.inheritedVariants[step]

@@ -49,8 +49,16 @@ func (run *Run) yieldToRetryAfter(now time.Duration, agent world.AgentIndex, tar
 	if state.retry == nil || now >= state.retry.retryTimes[target.Endpoint] {
 		return false
 	}
-	run.dispatcher.cluster.OfferWorker(target.Worker)
-	run.ready.Remove(&state.Agent)
-	run.delayStep(agent, &run.retries.retryAfterTimers, now+run.dispatcher.drawBackoff(state.retry.failureCount))
+	backoff := run.dispatcher.drawBackoff(state.retry.failureCount)
+	run.returnStep(agent, target, &run.retries.retryAfterTimers, now+backoff)
 	return true
+}
+
+// returnStep gives back target, and delays the step that was about to start there.
+func (run *Run) returnStep(
+	agent world.AgentIndex, target routing.Placement, timers *timerHeap, retryTime time.Duration,
+) {
+	run.dispatcher.cluster.OfferWorker(target.Worker)
+	run.ready.Remove(&run.agents[agent].Agent)
+	run.delayStep(agent, timers, retryTime)
 }

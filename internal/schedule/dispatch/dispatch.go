@@ -249,8 +249,8 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 		if target.Worker == nil {
 			continue
 		}
-		target = run.redirectRefusedStep(now, step.Agent, target, isPrefetch)
-		if run.yieldToRetryAfter(now, step.Agent, target) {
+		target, ok := run.placeRetry(now, step.Agent, target, isPrefetch)
+		if !ok {
 			continue
 		}
 		dispatcher.startLimiter.countStart(now)

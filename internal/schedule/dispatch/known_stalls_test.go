@@ -180,3 +180,12 @@ func TestARejectedLastStepPausesTheRunAfterAFailover(t *testing.T) {
 	service.serveCalls(time.Hour)
 	require.Len(knownbug.ExpectFailure(t), service.Pauses, 1)
 }
+
+func TestARunGetsSlotsFromOneThatWasNeverAnswered(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 8)
+	service.injectFault(respondWithTimeout, func(start Start) bool { return start.Run == 1 })
+	service.addColdRun(200, 1000, buildModelAt("a"))
+	service.serveCalls(time.Second)
+	service.addColdRun(200, 1000, buildModelAt("b"))
+	require.Positive(knownbug.ExpectFailure(t), service.serveCalls(defaultTimeout/2))
+}

@@ -6,7 +6,6 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/routing"
-	"outstep/internal/world"
 )
 
 // A refusal is an attempt that would end alike if it were repeated unchanged: an invalid response, or a fatal error
@@ -98,6 +97,7 @@ func (run *Run) hasOtherWorker(key pathKey, includesIdle bool) bool {
 
 // isRefusedEverywhere reports whether a step has had minCount refusals that no worker or URL explains. They must
 // come from every URL that works, and from two workers and two endpoints, if the run has that many that work.
+// A replyChain must also have its full length. One URL suffices for it if that serves other steps.
 func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCount int) bool {
 	workerIDs := map[WorkerID]bool{}
 	var unexplained []pathKey
@@ -107,13 +107,17 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 			unexplained = append(unexplained, key)
 		}
 	}
-	// These two limits bound the attempts at a step if the explanations are wrong.
-	hasUntriedURL := len(run.listUntriedRoutes(retry)) > 0
-	if len(workerIDs) >= maxFailureCount && !hasUntriedURL ||
-		retry.refused.hasLasted(now, run.model.GetRetryTimeout().AsDuration()) {
+	// The limits on time and on workers bound the attempts at a step if the explanations are wrong.
+	isModelWorking := run.servesOtherSteps(retry)
+	switch {
+	case retry.refused.hasLasted(now, run.model.GetRetryTimeout().AsDuration()):
 		return true
-	}
-	if len(unexplained) < minCount || hasUntriedURL {
+	case 0 < retry.chain.length && retry.chain.length < retry.getMaxChainLength(),
+		!isModelWorking && len(run.listUntriedRoutes(retry)) > 0:
+		return false
+	case len(workerIDs) >= maxFailureCount:
+		return true
+	case len(unexplained) < minCount:
 		return false
 	}
 	first := unexplained[0]
@@ -122,7 +126,7 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 	hasOtherRoute := slices.ContainsFunc(run.routes.List(), func(route routing.Route) bool {
 		return route.Endpoint != first.endpoint && route.IsWorking()
 	})
-	return (hasTwoWorkers || !run.hasOtherWorker(first, true)) && (hasTwoURLs || !hasOtherRoute)
+	return (hasTwoWorkers || !run.hasOtherWorker(first, true)) && (hasTwoURLs || !hasOtherRoute || isModelWorking)
 }
 
 // listUntriedRoutes returns the working routes whose entry in Model.Urls has not refused the step.
@@ -138,20 +142,15 @@ func (run *Run) listUntriedRoutes(retry *retryState) []routing.Route {
 	})
 }
 
-// redirectRefusedStep replaces target if it has refused the step, and a URL that has not is open.
+// selectUntriedRoute replaces preferred if it has refused the step, and a URL that has not is open.
 // A URL that refuses at once has the fewest calls, so several of them would pass a step among themselves.
-func (run *Run) redirectRefusedStep(
-	now time.Duration, agent world.AgentIndex, target routing.Placement, isPrefetch bool,
-) routing.Placement {
-	retry := run.agents[agent].retry
-	if retry == nil || len(retry.refusals) == 0 {
-		return target
-	}
+func (run *Run) selectUntriedRoute(
+	now time.Duration, retry *retryState, preferred routing.Route, isPrefetch bool,
+) routing.Route {
 	untried := run.listUntriedRoutes(retry)
 	index := slices.IndexFunc(untried, func(route routing.Route) bool { return route.CanStartCall(now, isPrefetch) })
-	if index < 0 || slices.Contains(untried, target.Route) {
-		return target
+	if index < 0 || slices.Contains(untried, preferred) {
+		return preferred
 	}
-	run.dispatcher.cluster.OfferWorker(target.Worker)
-	return routing.Placement{Route: untried[index], Worker: untried[index].TakeWorker(isPrefetch)}
+	return untried[index]
 }

@@ -46,6 +46,9 @@ type retryState struct {
 	// keyVariant counts the refused responses. previousError changes only after an invalid one.
 	keyVariant    uint64
 	previousError string
+	chain         replyChain
+	// repeatedChainLength is that of the chain that paused the run. A deterministic model repeats it after a resume.
+	repeatedChainLength int
 }
 
 // failureSeries counts failures of one kind.
@@ -111,7 +114,7 @@ func (table *retryTable) resetFailures() {
 	for retry := range table.states {
 		*retry = retryState{
 			firstStartTime: retry.firstStartTime, keyVariant: retry.keyVariant, previousError: retry.previousError,
-			delayNumber: retry.delayNumber, step: retry.step,
+			delayNumber: retry.delayNumber, step: retry.step, repeatedChainLength: retry.repeatedChainLength,
 			overtakenCount: retry.overtakenCount, overtakenTime: retry.overtakenTime,
 		}
 	}
@@ -222,7 +225,7 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 			pauseRun(retry.rejected.formatSummary(now, "were rejected") + " although the service answered other steps")
 		}
 	case pb.Outcome_OUTCOME_INVALID:
-		retry.keyVariant, retry.previousError = retry.keyVariant+1, report.GetError()
+		run.recordInvalidResponse(retry, failed, report)
 		if isRefusal(report) && run.isRefusedEverywhere(now, retry, maxInvalidCount) {
 			pauseRun(fmt.Sprintf("%d invalid responses", retry.refused.count))
 		}

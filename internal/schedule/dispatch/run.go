@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"outstep/internal/pb"
 	"outstep/internal/schedule/budget"
 	"outstep/internal/schedule/order"
@@ -165,6 +167,9 @@ func (run *Run) getRemainingStepCount() int64 {
 // SetModel replaces the run's limits, timeouts and budgets.
 func (run *Run) SetModel(model *pb.Model) {
 	run.speculation.applyBudgets(run.model, model)
+	if model.GetVersion() != run.model.GetVersion() || !proto.Equal(model.GetOpenai(), run.model.GetOpenai()) {
+		run.restartChains()
+	}
 	run.model = model
 	run.timeout = cmp.Or(model.GetTimeout().AsDuration(), defaultTimeout)
 	routeVersion := run.routes.GetVersion()
@@ -197,6 +202,7 @@ func (run *Run) Resume() {
 	run.activate()
 	run.cancelRetryAfter()
 	run.ledger.Resume()
+	run.restartChains()
 	run.retries.resetFailures()
 	run.replay.resetResults()
 }
