@@ -5,9 +5,11 @@ before the retry.
 
 **Cause.** Request ids were only in the catalog entry, which the deletion removed.
 
-**Fix.** The coordinator keeps those of the latest deleted run of each name.
+**Fix.** The deletion's id is saved with the deleting state. Before the entry is removed, its ids move to the roster, which every
+coordinator reads, and which keeps the last 4,096.
 
-**Remaining.** They are in memory, so a failover between the attempts still forgets them. The command is safe from the repeated
-deletion even then, since it names the uid.
+**Failed attempt.** The first fix kept them in memory, so a failover between the attempts still forgot them.
 
-**Test.** `TestRepetitionAfterADeletionChangesNothing`.
+**Cost.** One more log entry for each deletion, and up to 32 KiB in each write of the roster.
+
+**Tests.** `TestRepetitionAfterADeletionChangesNothing` and `TestRepetitionAfterADeletionAndAFailoverChangesNothing`.

@@ -1000,9 +1000,11 @@ type Roster struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	WorkerIds []uint64               `protobuf:"fixed64,1,rep,packed,name=worker_ids,json=workerIds,proto3" json:"worker_ids,omitempty"`
 	// The runs for which the followers of shard 0 keep a standby: uid, and spec without its model.
-	StandbyRuns   []*Run `protobuf:"bytes,2,rep,name=standby_runs,json=standbyRuns,proto3" json:"standby_runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StandbyRuns []*Run `protobuf:"bytes,2,rep,name=standby_runs,json=standbyRuns,proto3" json:"standby_runs,omitempty"`
+	// The latest Run.control_request_ids of deleted runs, oldest first, each XORed with the XXH64 of the run's name.
+	DeletedRequestKeys []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted_request_keys,json=deletedRequestKeys,proto3" json:"deleted_request_keys,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -1045,6 +1047,13 @@ func (x *Roster) GetWorkerIds() []uint64 {
 func (x *Roster) GetStandbyRuns() []*Run {
 	if x != nil {
 		return x.StandbyRuns
+	}
+	return nil
+}
+
+func (x *Roster) GetDeletedRequestKeys() []uint64 {
+	if x != nil {
+		return x.DeletedRequestKeys
 	}
 	return nil
 }
@@ -1139,11 +1148,12 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\bmin_step\x18\x03 \x01(\x05R\aminStep\"a\n" +
 	"\aLineage\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.outstep.v1.GenerationR\vgenerations\x12\x1c\n" +
-	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"[\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\x8d\x01\n" +
 	"\x06Roster\x12\x1d\n" +
 	"\n" +
 	"worker_ids\x18\x01 \x03(\x06R\tworkerIds\x122\n" +
-	"\fstandby_runs\x18\x02 \x03(\v2\x0f.outstep.v1.RunR\vstandbyRunsB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\fstandby_runs\x18\x02 \x03(\v2\x0f.outstep.v1.RunR\vstandbyRuns\x120\n" +
+	"\x14deleted_request_keys\x18\x03 \x03(\x06R\x12deletedRequestKeysB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_command_proto_rawDescOnce sync.Once

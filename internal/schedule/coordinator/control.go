@@ -3,7 +3,7 @@ package coordinator
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
+	"github.com/cespare/xxhash/v2"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
@@ -16,7 +16,8 @@ import (
 //  1. Each admitted request changes the control version of its run's name, and one with another version is refused.
 //     So nothing was admitted between the time at which the client read the version and the request's own admission.
 //  2. The entry lists the ids of the requests that took effect, so a repetition changes nothing.
-//  3. A request that takes effect refuses the earlier ones of its kind that are still waiting.
+//  3. A request that takes effect refuses the earlier ones that are still waiting. Those of another kind get a version
+//     conflict, so they are repeated if their client is still there.
 //  4. A waiting request is discarded when its client goes away.
 //
 // Versions are not saved. Each Core begins at a random one, so no version outlives a failover or a rollback.
@@ -32,6 +33,9 @@ const (
 	rewindControl
 )
 
+// maxDeletedRequestCount bounds the requests of deleted runs whose repetitions are recognized, to 32 KiB of the roster.
+const maxDeletedRequestCount = 4096
+
 type controlRequest struct {
 	id        RequestID
 	uid       world.RunUID
@@ -43,8 +47,8 @@ type controlState struct {
 	initialVersion uint64
 	// admittedCounts is indexed by name, so that it also orders the creation of a run after a deletion.
 	admittedCounts map[string]uint64
-	// deletedRequestIDs has, by name, the ids of the latest deleted run's requests, its deletion included.
-	deletedRequestIDs map[string][]uint64
+	// deletedRequestKeys is Roster.DeletedRequestKeys. It is replaced, never modified.
+	deletedRequestKeys []uint64
 	// pendingControls are admitted and have no reply yet, oldest first.
 	pendingControls []*controlRequest
 }
@@ -84,18 +88,30 @@ func (core *Core) admitControl(request *controlRequest) bool {
 func (core *Core) continueControl(request *controlRequest) bool {
 	entry := core.catalog.Get(request.uid)
 	if id := request.condition.GetRequestId(); entry.IsVisible() &&
-		(slices.Contains(entry.GetControlRequestIds(), id) ||
-			slices.Contains(core.deletedRequestIDs[entry.GetName()], id)) {
+		(slices.Contains(entry.GetControlRequestIds(), id) || core.isRequestOfDeletedRun(entry.GetName(), id)) {
 		core.endControl(request, Reply{Run: entry, Rewind: &pb.RewindResponse{}})
 	}
 	return slices.Contains(core.pendingControls, request)
 }
 
-// keepRequestIDs precedes the deletion that request asks for.
-func (core *Core) keepRequestIDs(request *controlRequest) {
-	entry := proto.CloneOf(core.catalog.Get(request.uid))
-	catalog.AddRequestID(entry, request.condition)
-	core.deletedRequestIDs[entry.GetName()] = entry.GetControlRequestIds()
+func computeRequestKey(name string, id uint64) uint64 { return xxhash.Sum64String(name) ^ id }
+
+func (core *Core) isRequestOfDeletedRun(name string, id uint64) bool {
+	return slices.Contains(core.deletedRequestKeys, computeRequestKey(name, id))
+}
+
+// keepRequestIDs saves the request ids of a deleting entry in the roster. It must precede the entry's removal.
+func (core *Core) keepRequestIDs(entry *pb.Run) {
+	keys := slices.Clip(core.deletedRequestKeys)
+	for _, id := range entry.GetControlRequestIds() {
+		if !core.isRequestOfDeletedRun(entry.GetName(), id) {
+			keys = append(keys, computeRequestKey(entry.GetName(), id))
+		}
+	}
+	if len(keys) > len(core.deletedRequestKeys) {
+		core.deletedRequestKeys = keys[max(0, len(keys)-maxDeletedRequestCount):]
+		core.proposeRoster()
+	}
 }
 
 // finishControl answers a request that is still pending. Unless reply has an error, the request has taken effect.
@@ -107,8 +123,14 @@ func (core *Core) finishControl(request *controlRequest, reply Reply) {
 			core.editEntry(request.uid, func(entry *pb.Run) { catalog.AddRequestID(entry, request.condition) })
 		}
 		for _, earlier := range slices.Clone(core.pendingControls[:index]) {
-			if earlier.uid == request.uid && earlier.kind == request.kind && core.continueControl(earlier) {
-				core.endControl(earlier, Reply{Err: catalog.NewRefusal(catalog.WrongState,
+			refusalKind := catalog.VersionConflict
+			if earlier.kind == request.kind {
+				refusalKind = catalog.WrongState
+			} else if earlier.kind == rewindControl { // It waits after it has taken effect, too.
+				continue
+			}
+			if earlier.uid == request.uid && core.continueControl(earlier) {
+				core.endControl(earlier, Reply{Err: catalog.NewRefusal(refusalKind,
 					"a later request for run %q took effect while this one was waiting", entry.GetName())})
 			}
 		}

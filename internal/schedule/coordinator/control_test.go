@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/catalog"
 )
 
 const deleting = pb.RunState_RUN_STATE_DELETING
@@ -177,4 +178,48 @@ func TestRepetitionAfterADeletionChangesNothing(t *testing.T) {
 	f.handleEvents(StateRequested{Run: runUID + 1, State: deleting, Condition: f.newCondition(2)})
 	require.NoError(t, f.takeReply().Err)
 	require.NotNil(t, f.core.catalog.FindVisible("demo"))
+}
+
+func TestRepetitionAfterADeletionAndAFailoverChangesNothing(t *testing.T) {
+	for _, isDropped := range []bool{false, true} {
+		f := newFixture(t)
+		f.entry.ControlRequestIds = []uint64{1}
+		f.startCore()
+		next := proto.CloneOf(f.entry)
+		next.Uid, next.State, next.ControlRequestIds = next.Uid+1, canceled, nil
+		f.shards[1].isSilent = !isDropped
+		f.handleEvents(StateRequested{Run: runUID, State: deleting, Condition: f.newCondition(2)})
+		f.shards[1].isSilent = false
+		if isDropped {
+			f.entry = &pb.Run{Uid: uint64(runUID), Name: "other", State: canceled}
+		}
+		f.startCore()
+		f.handleEvents(PutRequested{Entry: next, Condition: f.newCondition(1)})
+		require.ErrorContains(t, f.takeReply().Err, "deleted since")
+		f.handleEvents(PutRequested{Entry: next, Condition: f.newCondition(3)})
+		require.NoError(t, f.takeReply().Err)
+		f.startCore()
+		f.handleEvents(StateRequested{Run: runUID + 1, State: deleting, Condition: f.newCondition(2)})
+		require.NoError(t, f.takeReply().Err)
+		require.NotNil(t, f.core.catalog.FindVisible("demo"))
+	}
+}
+
+func TestAWaitingRequestGetsAVersionConflictOnceALaterOneOfAnotherKindTakesEffect(t *testing.T) {
+	for _, state := range []pb.RunState{deleting, canceled, paused} {
+		f := newFixture(t)
+		f.startCore()
+		f.openSession(1)
+		f.handleEvents(StateRequested{Request: 1, Run: runUID, State: state, Condition: f.newCondition(1)})
+		f.handleEvents(newBudgetUpdate(9, f.newCondition(2)))
+		f.echoBarrier(1)
+		require.Equal(t, running, f.entry.State)
+		var refusal *catalog.Refusal
+		require.ErrorAs(t, f.sent.Replies[0].Err, &refusal)
+		require.Equal(t, catalog.VersionConflict, refusal.Kind)
+
+		f.handleEvents(StateRequested{Request: 3, Run: runUID, State: state, Condition: f.newCondition(1)})
+		f.echoBarrier(1)
+		require.NotEqual(t, running, f.core.catalog.Get(runUID).GetState())
+	}
 }

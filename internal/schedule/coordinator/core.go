@@ -94,7 +94,7 @@ func New(config Config) *Core {
 		standbyStepCount: cmp.Or(config.StandbyStepCount, defaultStandbyStepCount),
 		requestState:     requestState{operations: map[OperationID]*operation{}},
 		controlState: controlState{initialVersion: config.Seed,
-			deletedRequestIDs: map[string][]uint64{}, admittedCounts: map[string]uint64{}},
+			deletedRequestKeys: config.Roster.GetDeletedRequestKeys(), admittedCounts: map[string]uint64{}},
 		rosterState:  newRosterState(config.Roster),
 		sessionState: newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}

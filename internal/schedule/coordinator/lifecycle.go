@@ -184,7 +184,9 @@ func (core *Core) stopRun(request *controlRequest, state pb.RunState, onDone fun
 		case state == pb.RunState_RUN_STATE_CANCELED:
 			core.saveEnd(uid, state)
 		default:
-			core.keepRequestIDs(request)
+			entry := proto.CloneOf(core.catalog.Get(uid))
+			catalog.AddRequestID(entry, request.condition)
+			core.catalog.Put(entry) // saveEnd saves the id atomically with the state.
 			core.saveEnd(uid, state)
 			core.dropRun(uid, func() { onDone(nil) })
 			return
@@ -197,6 +199,7 @@ func (core *Core) stopRun(request *controlRequest, state pb.RunState, onDone fun
 // next coordinator until all records are gone.
 func (core *Core) dropRun(uid world.RunUID, onDropped func()) {
 	command := &pb.Command{Kind: &pb.Command_DropRun{DropRun: uint64(uid)}}
+	core.keepRequestIDs(core.catalog.Get(uid))
 	core.afterCommands(func() {
 		core.afterStagingCheck(uid, func() {
 			core.proposeToOtherShards(nil, func(int) *pb.Command { return command }, func() {

@@ -148,16 +148,23 @@ func (core *Core) stopAwaitingWorker(id dispatch.WorkerID) {
 	}
 }
 
+// proposeRoster returns the workers that it has listed.
+func (core *Core) proposeRoster() []dispatch.WorkerID {
+	ids := slices.Sorted(maps.Keys(core.listedWorkers))
+	list := &pb.Roster{StandbyRuns: core.listStandbyRuns(), DeletedRequestKeys: core.deletedRequestKeys}
+	for _, id := range ids {
+		list.WorkerIds = append(list.WorkerIds, uint64(id))
+	}
+	core.proposeCommand(&pb.Command{Kind: &pb.Command_PutRoster{PutRoster: list}})
+	return ids
+}
+
 func (core *Core) saveRoster() {
 	if !core.isRosterChanged || core.isSavingRoster {
 		return
 	}
 	core.isRosterChanged, core.isSavingRoster = false, true
-	ids, list := slices.Sorted(maps.Keys(core.listedWorkers)), &pb.Roster{StandbyRuns: core.listStandbyRuns()}
-	for _, id := range ids {
-		list.WorkerIds = append(list.WorkerIds, uint64(id))
-	}
-	core.proposeCommand(&pb.Command{Kind: &pb.Command_PutRoster{PutRoster: list}})
+	ids := core.proposeRoster()
 	core.afterCommands(func() {
 		core.isSavingRoster = false
 		for _, id := range ids {

@@ -17,7 +17,7 @@ func (event PutRequested) applyTo(core *Core) {
 	entry := proto.CloneOf(event.Entry)
 	existing := core.catalog.FindVisible(entry.GetName())
 	if existing == nil && entry.IsVisible() {
-		if slices.Contains(core.deletedRequestIDs[entry.GetName()], event.Condition.GetRequestId()) {
+		if core.isRequestOfDeletedRun(entry.GetName(), event.Condition.GetRequestId()) {
 			core.sendReply(Reply{Request: event.Request, Err: catalog.NewRefusal(catalog.WrongState,
 				"this request has already created run %q, which was deleted since", entry.GetName())})
 			return
