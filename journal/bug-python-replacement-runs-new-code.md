@@ -5,9 +5,14 @@ one process. One run saved steps of both versions.
 
 **Cause.** The supervisor compared only the modification times of its own modules.
 
-**Fix.** Every process records the resolved path and modification time of its modules, each second if there are new ones.
+**Fix.** Every process records the resolved path, time and size of its modules, and a digest of those in Python, each second if
+there are new ones. A replacement compares them again after its own imports.
 
 **Failed attempt.** Comparing change times, and refusing any file newer than the service, also refused after a hard link or a generated
-module. A file that is saved during a slow start is therefore still missed.
+module. Modification times alone missed a deployment that keeps them.
 
-**Test.** `test_child_is_not_replaced_after_a_change_of_a_module_that_a_step_imports`.
+**Remaining.** The first processes can differ if a file changes between their imports of it. Refusing that would also refuse a program
+that generates a module at every start.
+
+**Tests.** `test_child_is_not_replaced_after_a_change_of_a_module_that_a_step_imports`,
+`test_child_is_not_replaced_after_a_change_that_keeps_the_time_and_size` and `test_replacement_exits_if_a_module_changes_during_its_startup`.

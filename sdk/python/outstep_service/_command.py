@@ -15,7 +15,7 @@ from ._listeners import open_listeners
 from ._protocol import StepFunction
 from ._server import StepServer
 from ._settings import Settings, parse_settings
-from ._signals import ShutdownSignals, detach_forks_from_signals
+from ._signals import ShutdownSignals, detach_forks_from_signals, run_event_loop
 from ._supervisor import CHILD_VARIABLE, serve_as_child, supervise_children
 
 _GC_THRESHOLDS = (100_000, 1, 1)
@@ -37,7 +37,7 @@ def serve_steps(step: StepFunction, *, process_count: int = 1) -> None:
         gc.set_threshold(*_GC_THRESHOLDS)
     detach_forks_from_signals()
     if (assignment := os.environ.pop(CHILD_VARIABLE, None)) is not None:
-        uvloop.run(serve_as_child(step, settings, assignment))
+        run_event_loop(lambda: uvloop.run(serve_as_child(step, settings, assignment)))
         sys.exit()  # the code after serve_steps runs once, in the supervisor
 
     try:
@@ -48,8 +48,10 @@ def serve_steps(step: StepFunction, *, process_count: int = 1) -> None:
     url = f"http://{host}:{listeners[0].getsockname()[1]}/step"
     print_url = functools.partial(print, f"Serving on {url}", flush=True)
     if settings.process_count == 1:
-        uvloop.run(_serve_alone(step, settings, listeners, print_url))
-    elif not asyncio.run(supervise_children(listeners, settings, print_url)):
+        run_event_loop(lambda: uvloop.run(_serve_alone(step, settings, listeners, print_url)))
+    elif not run_event_loop(
+        lambda: asyncio.run(supervise_children(listeners, settings, print_url))
+    ):
         sys.exit("The service has stopped because its processes failed.")
 
 

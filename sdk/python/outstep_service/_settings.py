@@ -1,11 +1,14 @@
 """The command line of a service."""
 
 import argparse
+import difflib
+import sys
 from dataclasses import dataclass
 
 from ._claims import MAX_PROCESS_COUNT
 
 _MAX_SECONDS = 86_400
+_MIN_TYPO_SIMILARITY = 0.85  # --report, at 0.8, is no misspelling of --port
 
 
 @dataclass(frozen=True)
@@ -21,7 +24,9 @@ class Settings:
 
 def parse_settings(default_process_count: int, descriptor_call_limit: int) -> Settings:
     """Parse sys.argv, and exit with status 2 if it is invalid."""
-    parser = argparse.ArgumentParser(description="Serve agent steps to outstep.")
+    parser = argparse.ArgumentParser(
+        description="Serve agent steps to outstep.", allow_abbrev=False
+    )
     parser.add_argument("--host", default="127.0.0.1", help="default: %(default)s")
     parser.add_argument("--port", type=int, default=9000, help="default: %(default)s")
     parser.add_argument(
@@ -51,7 +56,17 @@ def parse_settings(default_process_count: int, descriptor_call_limit: int) -> Se
         metavar="SECONDS",
         help="a retry replaces a disconnected call that has run this long (default: %(default)s)",
     )
-    arguments = parser.parse_args()
+    arguments, program_arguments = parser.parse_known_args()
+    flag_names = [name.replace("_", "-") for name in vars(arguments)]
+    # Their values may be credentials, and are not printed.
+    program_flags = [item.partition("=")[0] for item in program_arguments if item.startswith("-")]
+    for flag in program_flags:
+        for name in difflib.get_close_matches(
+            flag.lstrip("-"), flag_names, 1, _MIN_TYPO_SIMILARITY
+        ):
+            parser.error(f"unrecognized flag {flag}; did you mean --{name}?")
+    if program_flags:
+        print("serve_steps leaves these flags to the program:", *program_flags, file=sys.stderr)
     for flag, value, minimum, maximum, explanation in (
         ("--port", arguments.port, 0, 65_535, ""),
         ("--processes", arguments.processes, 1, MAX_PROCESS_COUNT, ""),

@@ -1,12 +1,43 @@
 """Shutdown in two stages."""
 
 import asyncio
+import contextlib
+import functools
 import os
 import signal
 import sys
 import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+_Result = TypeVar("_Result")
+
+# In the thread of run_event_loop, `receivers` has the functions that get the main thread's signals.
+_relay = threading.local()
+
+
+def run_event_loop(run: Callable[[], _Result]) -> _Result:
+    """Call `run` in a new thread if this one already runs an event loop, as in Jupyter."""
+    if asyncio._get_running_loop() is None:  # it is in asyncio.__all__
+        return run()
+    receivers: list[Callable[[int], object]] = []
+
+    def relay_signal(number: int, _frame: object) -> None:
+        for receiver in receivers:
+            receiver(number)
+
+    def run_with_receivers() -> _Result:
+        _relay.receivers = receivers
+        return run()
+
+    with contextlib.ExitStack() as cleanup, ThreadPoolExecutor(1) as executor:
+        if threading.current_thread() is threading.main_thread():
+            for number in _STOP_SIGNALS:
+                cleanup.callback(signal.signal, number, signal.signal(number, relay_signal))
+        return executor.submit(run_with_receivers).result()
 
 
 def detach_forks_from_signals() -> None:
@@ -34,15 +65,23 @@ def detach_forks_from_signals() -> None:
     )
 
 
+def add_stop_handler(handler: Callable[[int], object]) -> None:
+    """Call `handler` in the running loop with the number of each SIGINT or SIGTERM."""
+    loop = asyncio.get_running_loop()
+    if threading.current_thread() is threading.main_thread():  # no other may handle signals
+        for number in _STOP_SIGNALS:
+            loop.add_signal_handler(number, handler, number)
+    elif hasattr(_relay, "receivers"):
+        _relay.receivers.append(lambda number: loop.call_soon_threadsafe(handler, number))
+
+
 class ShutdownSignals:
     """The first SIGINT or SIGTERM sets `drain`, and the second sets `abort`."""
 
     def __init__(self) -> None:
         self.drain = asyncio.Event()
         self.abort = asyncio.Event()
-        if threading.current_thread() is threading.main_thread():  # no other may handle signals
-            for number in _STOP_SIGNALS:
-                asyncio.get_running_loop().add_signal_handler(number, self._handle_signal, number)
+        add_stop_handler(self._handle_signal)
 
     def _handle_signal(self, number: int) -> None:
         if self.drain.is_set():

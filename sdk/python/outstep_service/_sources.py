@@ -1,5 +1,6 @@
 """Detects whether a new process would run other code than the existing ones."""
 
+import hashlib
 import json
 import os
 import sys
@@ -7,9 +8,10 @@ from pathlib import Path
 
 
 def _get_version(path: str) -> tuple[str, float, int]:
-    """A deployment can switch a symbolic link to a copy with the same modification time."""
+    """A deployment can keep a file's time and size. Extension modules are too large to read."""
     try:
-        return os.path.realpath(path), os.path.getmtime(path), os.path.getsize(path)
+        digest = hashlib.sha256(Path(path).read_bytes()).hexdigest() if path.endswith(".py") else ""
+        return os.path.realpath(path) + digest, os.path.getmtime(path), os.path.getsize(path)
     except OSError:
         return "", 0, 0
 
@@ -36,11 +38,11 @@ class SourceLog:
         staged_path.replace(staged_path.with_suffix(".sources"))
         self._module_count = len(modules)
 
-    def find_changed_path(self) -> str | None:
+    def find_changed_path(self, supervisor_pid: int) -> str | None:
         for log_path in self._directory.glob("*.sources"):
             for path, version in json.loads(log_path.read_text()).items():
                 # A child may have generated a module in a temporary directory of its own.
-                is_temporary = log_path.stem != str(os.getpid()) and not os.path.exists(path)
+                is_temporary = log_path.stem != str(supervisor_pid) and not os.path.exists(path)
                 if not is_temporary and _get_version(path) != tuple(version):
                     return str(path)
         return None

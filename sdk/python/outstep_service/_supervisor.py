@@ -20,7 +20,7 @@ from ._execution import logger
 from ._protocol import StepFunction
 from ._server import Membership, StepServer
 from ._settings import Settings
-from ._signals import ShutdownSignals
+from ._signals import ShutdownSignals, add_stop_handler
 from ._sources import SourceLog
 
 CHILD_VARIABLE = "OUTSTEP_SERVICE_CHILD"
@@ -82,7 +82,7 @@ class _Supervisor:
                 if self._unready_indexes:
                     self.stop_children(signal.SIGTERM)
                 return
-            if (path := self._sources.find_changed_path()) is not None:
+            if (path := self._sources.find_changed_path(os.getpid())) is not None:
                 logger.error("%s, and is not replaced because %r has changed.", event, path)
                 return
             logger.warning("%s; starting a replacement.", event)
@@ -137,10 +137,11 @@ class _Supervisor:
 
     async def _start_child(self, index: int, control: socket.socket) -> asyncio.subprocess.Process:
         descriptors = [item.fileno() for item in (control, *self._listeners)]
+        is_replacement = index not in self._unready_indexes
         environment = {
             "PYTHONHASHSEED": "0",  # all children must iterate over a set in the same order
             **os.environ,
-            CHILD_VARIABLE: json.dumps([self._directory, index, *descriptors]),
+            CHILD_VARIABLE: json.dumps([self._directory, index, is_replacement, *descriptors]),
         }
         return await asyncio.create_subprocess_exec(
             sys.executable,
@@ -154,7 +155,10 @@ class _Supervisor:
 
 async def serve_as_child(step: StepFunction, settings: Settings, assignment: str) -> None:
     """Serve until SIGTERM or the supervisor's death. `assignment` comes from CHILD_VARIABLE."""
-    directory, index, *descriptors = json.loads(assignment)
+    directory, index, is_replacement, *descriptors = json.loads(assignment)
+    sources = SourceLog(Path(directory))
+    if is_replacement and (path := sources.find_changed_path(os.getppid())) is not None:
+        sys.exit(f"Process {index} is not replaced because {path!r} has changed.")
     for descriptor in descriptors:
         os.set_inheritable(descriptor, False)
     control, *listeners = (socket.socket(fileno=descriptor) for descriptor in descriptors)
@@ -166,13 +170,12 @@ async def serve_as_child(step: StepFunction, settings: Settings, assignment: str
         drain.set()
 
     # Ctrl-C reaches the whole process group, and only the supervisor counts it.
-    loop.add_signal_handler(signal.SIGINT, lambda: None)
-    loop.add_signal_handler(signal.SIGTERM, drain.set)
+    add_stop_handler(lambda number: drain.set() if number == signal.SIGTERM else None)
     loop.add_reader(control.fileno(), handle_supervisor_exit)
     server = StepServer(step, settings, listeners, Membership(Path(directory), index))
     peer_listener = await server.listen_for_peers()
     control.send(b"\0")
-    heartbeats = asyncio.create_task(_send_heartbeats(control, SourceLog(Path(directory))))
+    heartbeats = asyncio.create_task(_send_heartbeats(control, sources))
     await drain.wait()
     await server.drain_calls(abort=asyncio.Event())  # the supervisor aborts with SIGKILL
     peer_listener.close()

@@ -145,3 +145,67 @@ def test_child_is_not_replaced_after_a_change_of_a_module_that_a_step_imports(
     with pytest.raises(ConnectionError):
         service.call_step({"crash": True})
     wait_until(lambda: "helper.py' has changed" in service.read_log())
+
+
+def test_child_is_not_replaced_after_a_change_that_keeps_the_time_and_size(
+    start_service: StartService,
+) -> None:
+    service = start_service("step = lambda request: os._exit(9)", "--processes=2")
+    assert service.port
+    path = service.directory / "program.py"
+    status = path.stat()
+    path.write_text(path.read_text().replace("exit(9)", "exit(8)"))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    with pytest.raises(ConnectionError):
+        service.call_step()
+    wait_until(lambda: "exited with status 9" in service.read_log())
+    assert "program.py' has changed" in service.read_log()
+
+
+def test_replacement_exits_if_a_module_changes_during_its_startup(
+    start_service: StartService,
+) -> None:
+    source = """
+        if os.path.exists("release"):
+            with open(__file__, "a") as file:
+                file.write("pass")
+        step = lambda request: os._exit(9)
+        """
+    service = start_service(source, "--processes=2")
+    assert service.port
+    service.release_steps()
+    with pytest.raises(ConnectionError):
+        service.call_step()
+    wait_until(lambda: "program.py' has changed" in service.read_log())
+
+
+def test_program_may_have_its_own_flags(start_service: StartService) -> None:
+    service = start_service("def step(request): return {}", "--town=harbor", "--max", "3", "--sort")
+    assert service.call_step() == (200, b"{}")
+    assert "--town --max --sort" in service.read_log()
+
+
+def test_misspelled_flag_is_refused(start_service: StartService) -> None:
+    service = start_service("def step(request): return {}", "--max_calls=3")
+    assert service.wait_for_exit() == 2
+    assert "did you mean --max-calls" in service.read_log()
+
+
+@pytest.mark.parametrize("process_count", [1, 2])
+def test_service_runs_and_drains_inside_a_running_event_loop(
+    start_service: StartService, process_count: int
+) -> None:
+    source = """
+        async def run_notebook_cell():
+            serve_steps(step)
+
+        sys.exit(asyncio.run(run_notebook_cell()))
+        """
+    service = start_service(BLOCKED_STEPS["def"] + source, f"--processes={process_count}")
+    connection = service.send_request()
+    service.wait_for_events("start")
+    service.process.send_signal(signal.SIGINT)
+    wait_until(lambda: "Finishing the calls" in service.read_log())
+    service.release_steps()
+    assert read_reply(connection)[0] == 200
+    assert service.wait_for_exit() == 0
