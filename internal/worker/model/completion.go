@@ -43,7 +43,10 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	}
 	received, failure := caller.postRequest(ctx, target, attempt, body, world.ComputeDigest(body))
 	if failure != nil {
-		if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
+		verdict := pending.GetOverflowVerdict()
+		if verdict != nil && strings.HasPrefix(failure.Message, largeRequestAdvice) {
+			failure.Message, failure.IsTruncationProbe = verdict.Error(), true
+		} else if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
 			failure.Message = pending.NumberError(explainCompletionRefusal(target, failure)+failure.Message, false)
 		}
 		if failure.MayBeBilled() {

@@ -58,11 +58,8 @@ func (failure *Error) MayBeBilled() bool {
 func (failure *Error) sanitize(secrets []*regexp.Regexp) {
 	// Searching all of a response of 32 MiB would occupy the worker for seconds.
 	message := failure.Message[:min(len(failure.Message), maxErrorResponseBytes)]
-	response := string(failure.Response[:min(len(failure.Response), maxErrorResponseBytes)])
-	for _, secret := range secrets {
-		message = secret.ReplaceAllLiteralString(message, redactionMarker)
-		response = secret.ReplaceAllLiteralString(response, redactionMarker)
-	}
+	message = string(redactSecrets([]byte(message), secrets))
+	response := string(redactSecrets(failure.Response[:min(len(failure.Response), maxErrorResponseBytes)], secrets))
 	message = strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "")
 	failure.Message = strings.Join(strings.FieldsFunc(message, func(character rune) bool {
 		return character == ' ' || !unicode.IsPrint(character)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/worker/model/openai"
@@ -83,4 +84,24 @@ func TestCompletion_OneProbeCoversTheLaterCallsOfAWorker(t *testing.T) {
 	}
 	_, err := caller.Call(t.Context(), newTestAttempt())
 	require.NoError(t, err)
+}
+
+func TestCompletion_ProbeRefusesATruncationOfTextWithShortTokens(t *testing.T) {
+	spec, _ := startTruncatingService(t, 2200, 2048, 0)
+	spec.Model.Openai.Prompt = strings.Repeat("Leuchtturm ", 400)
+	suspected := callOnNewWorker(t, spec, nil)
+	require.NotNil(t, suspected)
+	require.Contains(t, callOnNewWorker(t, spec, suspected).Message, "truncated the prompt")
+}
+
+func TestCompletion_AProbeThatOverflowsTheContextConfirmsTheCount(t *testing.T) {
+	spec, _ := startTruncatingService(t, 3070, 4096, 0)
+	suspected := callOnNewWorker(t, spec, nil)
+	refusingSpec, attempt := proto.CloneOf(spec), newTestAttempt()
+	refusingSpec.Model.Urls = []string{startFixedService(t, 400, `{"error":"maximum context length is 4096 tokens"}`)}
+	attempt.PreviousError = suspected.Message
+	_, err := newTestCaller(t, refusingSpec, nil).Call(t.Context(), attempt)
+	refused := requireOutcome(t, err, pb.Outcome_OUTCOME_INVALID)
+	require.True(t, refused.IsTruncationProbe)
+	require.Nil(t, callOnNewWorker(t, spec, refused))
 }

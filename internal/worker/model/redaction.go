@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -67,12 +68,27 @@ func (credentials *credentials) addUserSecrets(user *url.Userinfo) string {
 
 // redactKeys returns body itself unless it contains a key.
 func (credentials *credentials) redactKeys(body []byte) []byte {
-	for _, key := range credentials.keys {
-		if key.Match(body) {
-			body = key.ReplaceAllLiteral(body, []byte(redactionMarker))
-		}
+	return redactSecrets(body, credentials.keys)
+}
+
+// redactSecrets finds all matches before it replaces any, since one secret can be a part of another.
+func redactSecrets(text []byte, secrets []*regexp.Regexp) []byte {
+	var matches [][]int
+	for _, secret := range secrets {
+		matches = append(matches, secret.FindAllIndex(text, -1)...)
 	}
-	return body
+	if matches == nil {
+		return text
+	}
+	slices.SortFunc(matches, slices.Compare)
+	redacted, end := []byte{}, 0
+	for _, match := range matches {
+		if match[0] >= end {
+			redacted = append(append(redacted, text[end:match[0]]...), redactionMarker...)
+		}
+		end = max(end, match[1])
+	}
+	return append(redacted, text[end:]...)
 }
 
 // setName makes every part of the URL a secret.

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -48,5 +49,17 @@ func TestRedaction_RemovesEveryFormOfKeyFromRecordsAndErrors(t *testing.T) {
 			assert.Contains(t, text, redactionMarker, variables)
 			assert.NotContains(t, text, "7c6b5a", variables)
 		}
+	}
+}
+
+func TestRedaction_RemovesAKeyThatContainsAnotherSecret(t *testing.T) {
+	const key = "sk-prod-eu-1-4f9d8e7c6b5a"
+	for status, body := range map[int]string{200: `{"output":"` + key + `"}`, 403: key} {
+		address := startFixedService(t, status, body)
+		variables := environment{urlVariable: address + "?token=prod-eu-1&key=" + key}
+		result, err := newTestCaller(t, newTestSpec(address), variables).Call(t.Context(), newTestAttempt())
+		text := fmt.Sprint(string(result.Output), err)
+		assert.Contains(t, text, redactionMarker)
+		assert.NotContains(t, text, "7c6b5a")
 	}
 }

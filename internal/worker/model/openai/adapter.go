@@ -132,16 +132,33 @@ func (adapter *Adapter) ValidateParamChanges(agent *world.Agent) error {
 
 var errExcessMemories = errors.New("the first step would drop initial memories")
 
+// ValidateEditedAgent checks a private state that a user has written. One that a fork inherits may exceed a lower
+// max_memories.
+func (adapter *Adapter) ValidateEditedAgent(agent *world.Agent) error {
+	state, err := parseAgentState(agent, adapter.rules)
+	if err != nil {
+		return err
+	}
+	return adapter.checkMemoryCount(state)
+}
+
+func (adapter *Adapter) checkMemoryCount(state *agentState) error {
+	count, limit := len(state.private.Memories), int(adapter.settings.GetMaxMemories())
+	if count > limit && adapter.revision >= 2 {
+		return fmt.Errorf("%w: it has %d, and model.openai.max_memories is %d; raise that, "+
+			"or keep lasting facts under another key", errExcessMemories, count, limit)
+	}
+	return nil
+}
+
 // renderSamples renders request, and then the step after it, in which the agent has every kind of state.
 func (adapter *Adapter) renderSamples(request *world.Request) error {
 	state, err := parseAgentState(&request.Agent, adapter.rules)
 	if err != nil {
 		return err
 	}
-	if count, limit := len(state.private.Memories), int(adapter.settings.GetMaxMemories()); count > limit &&
-		adapter.spec.GetFirstStep() == 0 && adapter.revision >= 2 {
-		return fmt.Errorf("%w: it has %d, and model.openai.max_memories is %d; raise that, "+
-			"or keep lasting facts under another key", errExcessMemories, count, limit)
+	if err := adapter.checkMemoryCount(state); err != nil && adapter.spec.GetFirstStep() == 0 {
+		return err
 	}
 	if err := adapter.renderSample(request, state); err != nil {
 		return err

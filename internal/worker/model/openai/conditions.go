@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/big"
 	"regexp"
 	"strconv"
 	"strings"
@@ -29,19 +30,38 @@ func convertKey(_ string, value any) any {
 	return value
 }
 
-// checkCollection refuses a string that spells a list or an object, since len and index would see its bytes.
+// checkCollection refuses a string that spells a list or an object, since len, index and slice would see its bytes.
 func checkCollection(_ string, value any) (any, error) {
 	text, _ := value.(string)
-	if encoded := jsontext.Value(text); (encoded.Kind() == '[' || encoded.Kind() == '{') && encoded.IsValid() {
+	encoded := jsontext.Value(text)
+	if (encoded.Kind() == '[' || encoded.Kind() == '{') && encoded.IsValid() || pythonListPattern.MatchString(text) {
 		return nil, fmt.Errorf("%w: %.64q is not a list or an object; if it is a CSV cell, list its column in "+
 			"agents.columns.json", ErrAmbiguousText, text)
 	}
-	return convertKey("", value), nil
+	return value, nil
+}
+
+func convertCheckedKey(source string, value any) (any, error) {
+	value, err := checkCollection(source, value)
+	return convertKey(source, value), err
+}
+
+// checkListCondition also refuses a string that spells an empty list or object.
+func checkListCondition(source string, value any) (any, error) {
+	if text, _ := value.(string); strings.Trim(text, "[]{}() ") == "" {
+		if _, err := checkCollection(source, value); err != nil {
+			return nil, err
+		}
+	}
+	return checkCondition(source, value)
 }
 
 var (
 	numberPattern = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
 	digitsPattern = regexp.MustCompile(`\d+`)
+	// pythonListPattern matches a list, dictionary, set or tuple as Python and NumPy print them.
+	pythonListPattern = regexp.MustCompile(
+		`(?s)^\s*([\[{]\s*(['"(\[{]|-?\d|True|False|None|nan\b|np\.).*[\]}]|\(\)|\((['"].*|-?[\d.]+,.*)\))\s*$`)
 	// These are the spellings of spreadsheets in several languages, R and pandas.
 	truePattern  = regexp.MustCompile(`(?i)^\s*(true|yes|[ty1]|1\.0|wahr|vrai|verdadero)\s*$`)
 	falsePattern = regexp.MustCompile(
@@ -75,6 +95,19 @@ func compareNumbers(first, second number) int {
 		return cmp.Compare(firstInteger, secondInteger)
 	}
 	return cmp.Compare(first.getFloat(), second.getFloat())
+}
+
+// compareIntegers is exact at any size, unlike compareNumbers.
+func compareIntegers(first, second any) (order int, areIntegers bool) {
+	var integers [2]big.Int
+	for index, value := range [...]any{first, second} {
+		converted, _ := convertValue(value)
+		parsed, _ := parseNumber(converted)
+		if _, isInteger := integers[index].SetString(parsed.spelling, 10); !isInteger {
+			return 0, false
+		}
+	}
+	return integers[0].Cmp(&integers[1]), true
 }
 
 // hasType reports whether either value is a T.
@@ -123,6 +156,9 @@ var (
 // compareUnambiguously also refuses two texts whose order depends on numbers, unless they have one notation in which
 // the order of the digits is that of the values.
 func compareUnambiguously(first, second any) (int, error) {
+	if order, areIntegers := compareIntegers(first, second); areIntegers {
+		return order, nil
+	}
 	order, err := compareValues(first, second)
 	firstText, _ := first.(string)
 	secondText, _ := second.(string)
@@ -171,7 +207,9 @@ func isEqual(first, second any) bool {
 // with a number by value.
 func isEqualByValue(first, second any) bool {
 	if !hasType[bool](first, second) {
-		return isEqual(convertKey("", first), convertKey("", second))
+		first, second = convertKey("", first), convertKey("", second)
+		order, _ := compareIntegers(first, second)
+		return order == 0 && isEqual(first, second)
 	}
 	if _, isBoolean := first.(bool); isBoolean {
 		first, second = second, first

@@ -9,6 +9,7 @@ import (
 // functions cannot be wrapped: package template does not export them, and evaluates those of "and" lazily.
 var argumentFilters = map[string]string{
 	"and": "checkCondition", "not": "checkCondition", "index": "convertKey", "len": "convertKey",
+	"slice": "checkSliced",
 }
 
 // instrumentList rewrites each {{X}} under list as {{X | printValue "X"}} and each {{if X}} as

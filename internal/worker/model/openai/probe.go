@@ -78,6 +78,15 @@ func (probe truncationProbe) checkPaddedCount(count int64) error {
 	}
 }
 
+// GetOverflowVerdict returns the error of a padded request that the server has refused as too large, or nil for one
+// without padding. A server that refuses such a prompt has not truncated the original.
+func (pending *PendingStep) GetOverflowVerdict() error {
+	if pending.probe.suspectedCount == 0 {
+		return nil
+	}
+	return pending.probe.buildError(pending.probe.suspectedCount, confirmedVerdict)
+}
+
 // checkContextLimit returns nil if the attempt needs no probe and is none.
 func (pending *PendingStep) checkContextLimit(count int64, history *PromptHistory) error {
 	settings, probe := pending.adapter.settings, pending.probe
@@ -88,7 +97,7 @@ func (pending *PendingStep) checkContextLimit(count int64, history *PromptHistor
 	switch {
 	case probe.suspectedCount > 0:
 		return probe.checkPaddedCount(count)
-	case mayBeContextLimit(count) && count <= pending.promptBounds.max && isEqualCount(count, highestCount) &&
+	case mayBeContextLimit(count) && pending.promptBounds.mayBeCounted(count) && isEqualCount(count, highestCount) &&
 		!isEqualCount(count, probe.confirmedCount):
 		return probe.buildError(count, suspectedVerdict)
 	default:

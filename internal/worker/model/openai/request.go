@@ -150,5 +150,8 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	}
 	body, err := json.Marshal(fields, jsonOptions)
 	promptBounds := computeTokenBounds(systemText, userText)
+	if adapter.revision >= 2 {
+		promptBounds.byteCount = int64(len(systemText) + len(userText))
+	}
 	return body, &PendingStep{adapter, request.Step, state, promptBounds, rejectedCount, probe}, err
 }

@@ -26,15 +26,16 @@ func DependsOnRevision(err error) bool {
 
 // buildConditionFunctions returns the template functions that depend on the revision.
 func buildConditionFunctions(revision int32) template.FuncMap {
-	compare, equals, check, printf := compareUnambiguously, isEqualByValue, checkCondition, printChecked
-	var convert any = checkCollection
+	compare, equals, check, printf := compareUnambiguously, isEqualByValue, checkListCondition, printChecked
+	keepValue := func(_ string, value any) (any, error) { return value, nil }
+	var convert, checkSliced any = convertCheckedKey, checkCollection
 	if revision < 2 {
-		convert = convertKey
+		convert, checkSliced, check = convertKey, keepValue, checkCondition
 		compare, equals, printf = compareValues, isEqual, printFormatted
 	}
 	if revision == 0 {
 		compare, equals = compareByType, isEqualByType
-		check = func(_ string, value any) (any, error) { return value, nil }
+		check = keepValue
 	}
 	bindOrder := func(isAccepted func(order int) bool) any {
 		return func(first, second any) (bool, error) {
@@ -44,6 +45,7 @@ func buildConditionFunctions(revision int32) template.FuncMap {
 	}
 	return template.FuncMap{
 		"checkCondition": check,
+		"checkSliced":    checkSliced,
 		"printf":         printf,
 		"convertKey":     convert,
 		"eq": func(value, first any, others ...any) bool {

@@ -133,3 +133,25 @@ func TestSilentAgentAtItsDestinationShowsNoneAndKeepsItsPublicValue(t *testing.T
 	require.NoError(t, err)
 	assert.NotContains(t, string(response), `"public"`)
 }
+
+func TestTemplate_RefusesListsAsPythonWritesThem(t *testing.T) {
+	for _, text := range []string{
+		`{{len "['bo', 'cy']"}}`, `{{index "{'a': 1}" 0}}`, `{{len "(1, 2)"}}`, `{{len "[True None]"}}`,
+		`{{slice "[7,8]" 1}}`, `{{if "[]"}}a{{end}}`, `{{not "{ }"}}`,
+	} {
+		_, err := renderPrompt(t, text)
+		assert.ErrorIs(t, err, ErrAmbiguousText, text)
+	}
+	prompt, err := renderPrompt(t, `{{len "[laughs]"}} {{slice .name 1}} {{len (slice .profile.likes 1)}}`)
+	require.NoError(t, err)
+	require.Equal(t, "8 da 1", prompt)
+}
+
+func TestTemplate_ComparesIntegersOfAnySize(t *testing.T) {
+	lower, higher := decodeValue([]byte("12345678901234567890")), decodeValue([]byte("12345678901234567891"))
+	assert.False(t, isEqualByValue(lower, higher))
+	assert.True(t, isEqualByValue(lower, "12345678901234567890"))
+	order, err := compareUnambiguously(lower, higher)
+	require.NoError(t, err)
+	require.Negative(t, order)
+}

@@ -25,6 +25,13 @@ type tokenBounds struct {
 	min, max int64
 	// length is min without its cap. Unlike the cap, it does not vary with the width of words and numbers.
 	length int64
+	// byteCount bounds the count in every language, whereas max assumes English. It is 0 below revision 2.
+	byteCount int64
+}
+
+// mayBeCounted is false for a fixed charge or a placeholder, which may well be equal for all prompts.
+func (bounds tokenBounds) mayBeCounted(count int64) bool {
+	return count <= bounds.max || count+contextSizeTolerance >= 1024 && count <= bounds.byteCount
 }
 
 // computeTokenBounds caps the lower bound at the estimate from characters, which servers without a tokenizer report.
@@ -43,7 +50,9 @@ func computeTokenBounds(texts ...string) tokenBounds {
 			}
 		}
 	}
-	return tokenBounds{int64(min(minCount, characterCount*minTokensPerCharacter)), int64(maxCount), int64(minCount)}
+	return tokenBounds{
+		min: int64(min(minCount, characterCount*minTokensPerCharacter)), max: int64(maxCount), length: int64(minCount),
+	}
 }
 
 // countMinTokens takes text without whitespace. Tokenizers split at whitespace before they merge, and

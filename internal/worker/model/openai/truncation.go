@@ -61,8 +61,7 @@ func (history *PromptHistory) checkCount(tokens tokenCounts, bounds tokenBounds)
 	if isContextSize(int64(tokens.Prompt)) { // the uncached part of a prompt has that length only now and then
 		count = int64(tokens.Prompt)
 	}
-	// A count above the upper bound is a fixed charge or a placeholder, which may well be equal for all prompts.
-	if count < minPlateauTokens || int64(tokens.Prompt) > bounds.max {
+	if count < minPlateauTokens || !bounds.mayBeCounted(int64(tokens.Prompt)) {
 		return nil
 	}
 	isPlateau := history.plateau.addPrompt(bounds.length, count)

@@ -85,7 +85,7 @@ func TestPlateauDetector_RaisesNoAlarmForATokenizerWithNoise(t *testing.T) {
 func checkUsage(history *PromptHistory, wordCount, promptCount, cachedCount int64) error {
 	usage := fmt.Appendf(nil, `{"prompt_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}}`,
 		promptCount, cachedCount)
-	return history.checkCount(parseUsage(usage, nil), tokenBounds{wordCount, 2 * wordCount, wordCount})
+	return history.checkCount(parseUsage(usage, nil), tokenBounds{wordCount, 2 * wordCount, wordCount, 0})
 }
 
 func TestPromptHistory_AcceptsAServerThatOmitsCachedTokens(t *testing.T) {
