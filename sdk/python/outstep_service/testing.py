@@ -5,7 +5,7 @@ import multiprocessing
 import os
 import time
 import traceback
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import Any
@@ -78,7 +78,7 @@ class _Trial:
     description: str
     request_indexes: list[int]
     is_concurrent: bool = False
-    shifts_clock: bool = False
+    prepare_process: Callable[[], None] | None = None
     hash_seed: int | None = None  # if set, the child is a new interpreter and not a fork
 
 
@@ -88,9 +88,9 @@ def assert_step_is_pure(
     """Raise ImpureStepError if a response to one of `requests` depends on more than that request.
 
     Each request is first answered alone. All are then answered twice in order, in reverse order,
-    concurrently, and at another clock time. Everything but `usage` must stay equal, byte for byte.
+    concurrently, and at another time and zone. All but `usage` must stay equal, byte for byte.
     Each trial is a fork of the calling process, so mocks apply and no trial sees another's memory.
-    Replace a paid or nondeterministic model with a mock: each request is called at least 7 times.
+    Replace a paid or nondeterministic model with a mock: each request is called at least 8 times.
 
     `vary_hash_seed` also detects a dependence on `hash` or on the order of a set. It imports `step`
     by name in new interpreters, where the caller's mocks do not apply, so it is off by default.
@@ -105,7 +105,8 @@ def assert_step_is_pure(
         _Trial("repeated or after other calls", indexes * 2),
         _Trial("in reverse order", indexes[::-1]),
         _Trial("concurrently with other calls", indexes * 2, is_concurrent=True),
-        _Trial("at another clock time", indexes, shifts_clock=True),
+        _Trial("at another clock time", indexes, prepare_process=_shift_clock),
+        _Trial("in another time zone", indexes, prepare_process=_change_time_zone),
     ]
     if vary_hash_seed:
         trials += [
@@ -155,8 +156,8 @@ def _report_trial(
     step: StepFunction, bodies: list[bytes], trial: _Trial, sender: Connection
 ) -> None:
     """Send the responses, or else a traceback. This runs in the child process."""
-    if trial.shifts_clock:
-        _shift_clock()
+    if trial.prepare_process is not None:
+        trial.prepare_process()
     try:
         sender.send(asyncio.run(_make_calls(step, bodies, trial)))
     except BaseException:
@@ -165,6 +166,10 @@ def _report_trial(
 
 def _shift_clock() -> None:
     time_machine.travel(time.time() + _CLOCK_OFFSET_SECONDS).start()
+
+
+def _change_time_zone() -> None:
+    """This needs its own trial, since the two offsets could cancel."""
     os.environ["TZ"] = "TEST+11:23"  # no real zone has this offset
     time.tzset()
 

@@ -5,11 +5,13 @@ import random
 import time
 from pathlib import Path
 from time import gmtime
+from unittest import mock
 
 import city
 import daily
 import porting
 import pytest
+import time_machine
 import village
 from outstep_service import Neighbor, Request, Response, StepFunction, create_random
 from outstep_service.testing import ImpureStepError, assert_step_is_pure, create_request
@@ -136,3 +138,15 @@ def test_create_request_normalizes_attributes_and_totals() -> None:
     assert list(request["agent"].items())[5:] == [("follows", ["bo", "cy"])]
     assert (request["inbox"], request["totals"]) == ([], {"b": 1})
     assert "inbox" not in create_request("ada")
+
+
+@pytest.mark.parametrize("offset_hours", [-4, 0, 9])
+@pytest.mark.parametrize("time_format", ["%H", "%M"])
+def test_time_of_day_is_detected_in_every_zone(offset_hours: int, time_format: str) -> None:
+    try:
+        with mock.patch.dict(os.environ, TZ=f"TEST{-offset_hours}"), time_machine.travel(1.8e9):
+            time.tzset()
+            with pytest.raises(ImpureStepError):
+                assert_step_is_pure(lambda _: {"output": time.strftime(time_format)}, REQUESTS[:1])
+    finally:
+        time.tzset()
