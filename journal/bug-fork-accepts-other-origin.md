@@ -12,6 +12,7 @@ it reads the named run, so that servers compare the states, and refuses if that 
 
 An older fork records its origin at the first resubmission that reads it. If that origin is already gone, nothing can tell which run it
 was. The fork then continues as before, and the command says what it could not compare. Refusing would strand every fork whose origin was deleted.
+At step 0 the run is more likely no fork at all, so that is refused, and the message names the override that continues the run.
 
 **Cost.** An optional field in the spec, on which no record depends.
 

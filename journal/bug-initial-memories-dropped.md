@@ -4,6 +4,7 @@
 
 **Cause.** The check of initial states did not compare their number with the limit.
 
-**Fix.** Revision 2 refuses such an agent at step 0. A fork at a later step may still lower the limit.
+**Fix.** Revision 2 refuses such an agent at step 0, and in a fork's edit, which the first fix missed. A fork may still lower the limit
+for the memories that it inherits.
 
-**Test.** `TestValidateAgent_RefusesMemoriesThatTheFirstStepWouldDrop`.
+**Test.** `TestValidateAgent_RefusesMemoriesThatTheFirstStepWouldDrop` and `TestEdits_RefusesOnlyTheExcessMemoriesThatAnEditWrites`.

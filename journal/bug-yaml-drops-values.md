@@ -10,4 +10,7 @@ null, and the parser attaches the comment elsewhere.
 prompt. An empty block scalar is refused. Unicode line breaks are escaped in JSON and refused in YAML. A comment after a number in
 `params`, or after a key that opens a section, is still accepted.
 
+That first fix missed a `#` word that begins an indented line below its key, or stands in a list between brackets. Both are now refused,
+unless the comment looks like a key, a quoted element or a number that was commented out.
+
 **Test.** `TestValueThatYAMLWouldDropWholeIsRefused` and `TestOrdinaryCommentsBesideParamsAreAccepted`.

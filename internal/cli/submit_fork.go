@@ -62,6 +62,9 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 		err = fmt.Errorf("from: step %d of run %q: %w", submission.From.Step, origin.ID, err)
 		return inputError{submission.Edits.LocateError(agents[index].ID, err)}
 	}
+	if err := submission.Edits.ValidatePrivateStates(submission.Spec, agents); err != nil {
+		return inputError{err}
+	}
 	return nil
 }
 
@@ -96,6 +99,9 @@ func (submission *submission) findSnapshotSource(
 			}
 		}
 		return origin, isNew, nil
+	case hasCopy && saved == nil && from.Step == 0 && savedSpec.GetReusedRun() == "":
+		return nil, false, newInputError("run %q exists, and nothing shows that it is a fork of %q, whose step 0 is "+
+			"gone; use another run id, or continue that run with --set from.run=%[1]s", existing.ID, from.Run)
 	case hasCopy && saved == nil:
 		submission.command.PrintErrf("Run %q continues from its own step %d. It has not recorded its origin, "+
 			"so from.run and from.edits cannot be compared.\n", existing.ID, from.Step)

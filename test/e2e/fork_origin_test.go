@@ -19,6 +19,8 @@ func TestAnExistingForkAcceptsOnlyItsOwnOriginAndEdits(t *testing.T) {
 	other := origin.cluster.submitRun(t, path, "--set=steps=1")
 	fork.startSubmit(other.writeEditedFork(path, 2, edits...)).requireExit(2, "from.run changed")
 	origin.runCommand("delete", "--yes")
+	other.startSubmit(origin.writeEditedFork(path, 0)).requireExit(2, "nothing shows that it is a fork")
+	other.startSubmit(other.writeEditedFork(path, 0)).requireExit(0)
 	for _, otherEdits := range [][]string{nil, edits[:1]} {
 		fork.startSubmit(origin.writeEditedFork(path, 2, otherEdits...)).requireExit(2, "from.edits")
 	}

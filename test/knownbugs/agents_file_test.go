@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 )
 
 // submitAgentsFile submits run "town" with a file whose columns are id and job.
@@ -52,5 +51,5 @@ func TestAgentsFileInTwoEncodingsIsRefused(t *testing.T) {
 		contents = append(contents, character, 0) // UTF-16
 	}
 	result := c.submitAgentsFile("agents.csv", append(contents, "\nbo,smith"...))
-	require.Equal(knownbug.ExpectFailure(t), exitBadInput, result.exitCode, result.stdout+result.stderr)
+	require.Equal(t, exitBadInput, result.exitCode, result.stdout+result.stderr)
 }

@@ -66,6 +66,22 @@ func (edits *Edits) ClearReachedDestinations(spec *pb.RunSpec, snapshot world.So
 	return nil
 }
 
+// ValidatePrivateStates checks the agents, a result of Apply, whose private state an edit has replaced.
+func (edits *Edits) ValidatePrivateStates(spec *pb.RunSpec, agents world.SortedAgents) error {
+	adapter, err := newAdapter(spec)
+	if adapter == nil || edits == nil {
+		return err
+	}
+	for _, entry := range edits.entries {
+		if index, exists := agents.FindIndex(entry.ID); exists && entry.Private != nil {
+			if err := adapter.ValidateEditedAgent(&agents[index]); err != nil {
+				return edits.LocateError(entry.ID, fmt.Errorf("agent %q: %w", entry.ID, err))
+			}
+		}
+	}
+	return nil
+}
+
 // FindUnusableAgent returns the index of the first agent from whose state the
 // model of spec cannot start, and the reason. The error is nil if there is none.
 func FindUnusableAgent(spec *pb.RunSpec, agents []world.Agent) (int, error) {

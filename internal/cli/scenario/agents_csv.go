@@ -28,7 +28,13 @@ type csvScanner struct {
 	// members are those of the current row, and buffer holds their values.
 	members []member
 	buffer  []byte
+	// totalsLine is that of the latest row if it follows another and its id matches totalsLabelPattern, or else 0.
+	totalsLine int
 }
+
+// totalsLabelPattern matches the labels that spreadsheets give to a row of totals, in several languages.
+var totalsLabelPattern = regexp.MustCompile(`(?i)^\s*((grand |sub)?totals?|sum|summe|gesamt|(gesamt)?ergebnis|` +
+	`total (général|general|geral)|totale|totaal|итого?|合计|总计|合計|集計)\s*:?\s*$`)
 
 var bareReturnPattern = regexp.MustCompile(`^[^\r\n]*\r[^\r\n]`)
 
@@ -49,6 +55,9 @@ func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter r
 				syntax.Err, delimiter))
 		}
 		switch {
+		case errors.Is(err, io.EOF) && scanner.totalsLine != 0:
+			return locateError(path, scanner.totalsLine, errors.New(
+				"the last row seems to hold totals; remove it, or if it is an agent, move it above another row"))
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
@@ -75,6 +84,11 @@ func (scanner *csvScanner) readRow(line int, cells []string, visit agentVisitor)
 	}
 	if err := scanner.checkRowBoundaries(cells); err != nil {
 		return err
+	}
+	scanner.totalsLine = 0
+	id := cells[slices.Index(scanner.names, scanner.layout.Columns.getIDColumn())]
+	if scanner.members != nil && totalsLabelPattern.MatchString(id) {
+		scanner.totalsLine = line
 	}
 	scanner.members, scanner.buffer = scanner.members[:0], scanner.buffer[:0]
 	for index, cell := range cells {

@@ -21,3 +21,12 @@ func TestCSVWithDoubtfulRowBoundariesIsRefused(t *testing.T) {
 	}
 	assert.NoError(t, scanText("id\tjob\r\nid\t\"two\nlines\"\r\n"))
 }
+
+func TestAFinalRowOfTotalsIsRefused(t *testing.T) {
+	for _, label := range []string{"Total", "TOTALS:", "Grand Total", "Gesamtergebnis"} {
+		assert.ErrorContains(t, scanCSVText("id,cash\nada,1\nbo,2\n"+label+",3\n,\n"), ":4: the last row seems to hold")
+	}
+	for _, text := range []string{"id,cash\nada,1\nTotal,3\nbo,2\n", "id,cash\nTotal,3\n", "id\nada\nsumi\n"} {
+		assert.NoError(t, scanCSVText(text), text)
+	}
+}

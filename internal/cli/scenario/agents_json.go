@@ -50,7 +50,7 @@ func isKeyedByID(reader io.Reader) (isKeyed bool) {
 		if kind := decoder.PeekKind(); kind != '{' {
 			return isKeyed && kind == jsontext.KindInvalid
 		}
-		isKeyed = isKeyed || name != "public" && name != "private"
+		isKeyed = isKeyed || name != "public" && name != "private" && name != "counters"
 		if decoder.SkipValue() != nil {
 			return isKeyed
 		}

@@ -16,6 +16,7 @@ var (
 	labelKeys         = []string{"agents.file", "from.edits", "model.version"}
 	promptKeys        = []string{"model.openai.prompt", "model.openai.system_prompt"}
 	numberSignPattern = regexp.MustCompile(`^#\d`)
+	hashWordPattern   = regexp.MustCompile(`^#[\pL\d]`)
 	// leadingCommentPattern matches a line in which a comment, group 2, directly follows a key, group 1, or a '-'.
 	leadingCommentPattern = regexp.MustCompile(
 		`^\s*(?:-\s+)*(?:-|("[^"]*"|'[^']*'|[^\s#"'\[{](?:[^\s:]|:\S|\s+[^\s#:])*)\s*:)\s+(#.*?)\s*$`)
@@ -30,10 +31,12 @@ type ambiguityChecker struct {
 	isScanned map[string]bool
 	// isLineScanned has the lines that findLeadingComment has read, which may each hold many values.
 	isLineScanned map[int]bool
+	// isContinuationScanned is the same for findCommentedContinuation.
+	isContinuationScanned map[int]bool
 }
 
 func checkAmbiguities(source *source) error {
-	checker := ambiguityChecker{source, map[*yaml.Node]bool{}, map[string]bool{}, map[int]bool{}}
+	checker := ambiguityChecker{source, map[*yaml.Node]bool{}, map[string]bool{}, map[int]bool{}, map[int]bool{}}
 	walkNodes(source.root, func(node *yaml.Node) { checker.isAliased[node.Alias] = true })
 	return checker.checkValue("", nil, source.root)
 }
@@ -96,6 +99,8 @@ func (checker ambiguityChecker) findDroppedText(key string, keyNode, node *yaml.
 		return node.Tag, "a tag"
 	case node.Value == "" && (node.Style&yaml.FoldedStyle != 0 || node.Style&yaml.LiteralStyle != 0 && !isPrompt):
 		return checker.getTextAt(node), "the start of a block of lines"
+	case node.Kind == yaml.SequenceNode && node.Style&yaml.FlowStyle != 0 && takesText(key):
+		return findCommentedElement(node), "a comment"
 	case !isPlainScalar(node):
 		return "", ""
 	case isPhrase && node.Anchor != "" && !checker.isAliased[node]:
@@ -112,11 +117,50 @@ func (checker ambiguityChecker) findDroppedText(key string, keyNode, node *yaml.
 				return comment, "a comment"
 			}
 		}
+		return checker.findCommentedContinuation(keyNode, node), "a comment"
 	case takesText(key) && numberSignPattern.MatchString(node.LineComment): // as in "12 #4 Main Street"
 		return node.LineComment, "a comment"
 	}
 	return "", ""
 }
+
+// mayBeValue is true for "#ff0000" and "#7 today", and false for "# text", "#key: value" and "#- element".
+func mayBeValue(comment string) bool {
+	return hashWordPattern.MatchString(comment) && !strings.Contains(comment+" ", ": ")
+}
+
+// findCommentedElement returns a comment between the brackets of a list that may be meant as an element.
+func findCommentedElement(list *yaml.Node) string {
+	for _, element := range list.Content {
+		comments := element.HeadComment + "\n" + element.LineComment + "\n" + element.FootComment
+		for comment := range strings.SplitSeq(comments, "\n") {
+			isNote := element.Tag != "!!str" && (comment == element.LineComment || numberSignPattern.MatchString(comment))
+			if mayBeValue(comment) && !isNote {
+				return comment
+			}
+		}
+	}
+	return ""
+}
+
+// findCommentedContinuation returns the first comment among the indented lines of a plain scalar, if it may be text.
+func (checker ambiguityChecker) findCommentedContinuation(keyNode, node *yaml.Node) string {
+	start := cmp.Or(keyNode, node)
+	if start.Line < 1 || start.Line > len(checker.lines) || checker.isContinuationScanned[start.Line] {
+		return ""
+	}
+	checker.isContinuationScanned[start.Line] = true
+	column := start.Column
+	if keyNode == nil {
+		column = countIndentation(checker.lines[start.Line-1]) + 1
+	}
+	if comment := checker.findCommentBelow(start.Line, column); mayBeValue(comment) {
+		return comment
+	}
+	return ""
+}
+
+func countIndentation(line string) int { return len(line) - len(strings.TrimLeft(line, " ")) }
 
 func takesText(key string) bool {
 	return isInJSONValue(key) || slices.Contains(labelKeys, key) || slices.Contains(promptKeys, key)
@@ -157,9 +201,14 @@ func (checker ambiguityChecker) findIndentedComment(key string, keyNode *yaml.No
 		return ""
 	}
 	checker.isScanned[key] = true
-	for _, line := range checker.lines[min(keyNode.Line, len(checker.lines)):] {
+	return checker.findCommentBelow(keyNode.Line, keyNode.Column)
+}
+
+// findCommentBelow returns the first comment in the lines after lineNumber that all begin to the right of column.
+func (checker ambiguityChecker) findCommentBelow(lineNumber, column int) string {
+	for _, line := range checker.lines[min(lineNumber, len(checker.lines)):] {
 		text := strings.TrimSpace(line)
-		if text != "" && len(line)-len(strings.TrimLeft(line, " ")) < keyNode.Column {
+		if text != "" && countIndentation(line) < column {
 			break
 		}
 		if strings.HasPrefix(text, "#") {

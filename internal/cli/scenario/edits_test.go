@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/world"
 )
 
 // forkScenario reads its edits from the file that loadFiles writes.
@@ -47,5 +50,26 @@ func TestLoad_KeyedEditMayRepeatItsID(t *testing.T) {
 	} {
 		_, err := loadFiles(t, forkScenario, content)
 		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestLoad_RefusesAnEditOfCountersWithoutAnID(t *testing.T) {
+	_, err := loadFiles(t, forkScenario, `{"counters":{"x":1,"y":2}}`)
+	assert.ErrorContains(t, err, `required key "id" is missing`)
+}
+
+func TestEdits_RefusesOnlyTheExcessMemoriesThatAnEditWrites(t *testing.T) {
+	const private = `{"memories":[{"text":"a"},{"text":"b"}]}`
+	for edit, isRefused := range map[string]bool{`"private":` + private: true, `"x":1`: false} {
+		loaded, err := loadFiles(t, forkScenario, `{"id":"ada",`+edit+`}`, "model.kind=openai",
+			"model.openai={model: small, prompt: Hello, max_memories: 1}")
+		require.NoError(t, err)
+		agents, err := loaded.Edits.Apply([]world.Agent{{ID: "ada", Private: []byte(private)}}, false)
+		require.NoError(t, err)
+		if err := loaded.Edits.ValidatePrivateStates(loaded.Spec, agents); isRefused {
+			assert.ErrorContains(t, err, `agents.jsonl:1: agent "ada": the first step would drop`)
+		} else {
+			assert.NoError(t, err)
+		}
 	}
 }

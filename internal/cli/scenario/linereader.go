@@ -28,7 +28,8 @@ type lineReader struct {
 }
 
 func newLineReader(source io.Reader) *lineReader {
-	return &lineReader{source: transform.NewReader(source, unicode.BOMOverride(transform.Nop)), line: 1}
+	decoded := transform.NewReader(&encodingChecker{source: source}, unicode.BOMOverride(transform.Nop))
+	return &lineReader{source: decoded, line: 1}
 }
 
 // Read is called only once the parser has consumed its buffer, so all of pending belongs to the current agent.

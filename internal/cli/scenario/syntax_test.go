@@ -125,19 +125,25 @@ func TestLoadBoundsExpansionAndDepth(t *testing.T) {
 
 func TestValueThatYAMLWouldDropWholeIsRefused(t *testing.T) {
 	for text, expected := range map[string]string{
-		"params:\n  color: #ff0000\n  size: 1":        `"#ff0000" as a comment`,
-		"params:\r\n  'é #1': #ff0000\r\n":            `"#ff0000" as a comment`,
-		"params:\n  - #election\n  - news":            `"#election" as a comment`,
-		"params:\n  - #election\n    results":         `"#election" as a comment`,
-		"params:\n  - hash tag: #election\n      day": `"#election" as a comment`,
-		"params:\n  address: 12 #4 Main":              `"#4 Main" as a comment`,
-		"  version: #482":                             `"#482" as a comment`,
-		"  version: 2 #482":                           `"#482" as a comment`,
-		"    system_prompt: # Role\n      A baker.":   `"# Role" as a comment`,
-		"params:\n  rule: >5\n  size: 1":              `">5" as the start of a block`,
-		"params:\n  separator: |":                     `"|" as the start of a block`,
-		"params:\n  firm: &co":                        `"&co" as an anchor`,
-		"params: \"a \u2028 b\"":                      "U+2028 as a line break",
+		"params:\n  color: #ff0000\n  size: 1":             `"#ff0000" as a comment`,
+		"params:\r\n  'é #1': #ff0000\r\n":                 `"#ff0000" as a comment`,
+		"params:\n  - #election\n  - news":                 `"#election" as a comment`,
+		"params:\n  - #election\n    results":              `"#election" as a comment`,
+		"params:\n  - hash tag: #election\n      day":      `"#election" as a comment`,
+		"params:\n  address: 12 #4 Main":                   `"#4 Main" as a comment`,
+		"  version: #482":                                  `"#482" as a comment`,
+		"  version: 2 #482":                                `"#482" as a comment`,
+		"    system_prompt: # Role\n      A baker.":        `"# Role" as a comment`,
+		"params:\n  rule: >5\n  size: 1":                   `">5" as the start of a block`,
+		"params:\n  separator: |":                          `"|" as the start of a block`,
+		"params:\n  color:\n    #ff0000\n  size: 1":        `"#ff0000" as a comment`,
+		"params:\n  motto: Vote for\n    #7 today":         `"#7 today" as a comment`,
+		"params:\n  - Vote for\n    #7 today":              `"#7 today" as a comment`,
+		"params:\n  tags: [\n    #election,\n    news]":    `"#election," as a comment`,
+		"params:\n  tags: [news, #election,\n    sport]":   `"#election," as a comment`,
+		"params:\n  tags: [\n    1,\n    #election\n    ]": `"#election" as a comment`,
+		"params:\n  firm: &co":                             `"&co" as an anchor`,
+		"params: \"a \u2028 b\"":                           "U+2028 as a line break",
 	} {
 		_, err := loadFiles(t, promptScenario+"    prompt: Hello\n"+text, openAIAgent)
 		assert.ErrorContains(t, err, expected, text)
@@ -149,12 +155,17 @@ func TestOrdinaryCommentsBesideParamsAreAccepted(t *testing.T) {
   tax: 0.3 #percent
   mayor: # none yet
   motto: hi # see: #7
+    #name: ada
+  hours: [ # open
+    #"early",
+    #8,
+    9]
   shops: #sorted
     - bakery
     - #first
       name: inn
 `, minimalAgents, "params.text=\"a \u2028 b\u0085\"")
 	require.NoError(t, err)
-	require.JSONEq(t, `{"tax":0.3,"mayor":null,"motto":"hi","shops":["bakery",{"name":"inn"}],
+	require.JSONEq(t, `{"tax":0.3,"mayor":null,"motto":"hi","hours":[9],"shops":["bakery",{"name":"inn"}],
 		"text":"a \u2028 b\u0085"}`, loaded.Spec.GetParams())
 }

@@ -1,0 +1,45 @@
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"regexp"
+	"unicode/utf8"
+)
+
+var (
+	errMixedEncodings = errors.New("the file seems to have both UTF-8 and UTF-16 rows; " +
+		"save it in one encoding, with a line break at its end")
+	// UTF-16 has a zero byte in each line break and delimiter, and UTF-8 has none.
+	utf8RowPattern  = regexp.MustCompile(`^[^\0]{2}.*\n$|\n.*[,;\t|]|\n.+\n$`)
+	utf16RowPattern = regexp.MustCompile(`\0[\n,;\t|]\0|\n\0$`)
+)
+
+// encodingChecker fails at the end of a file to which rows were appended in the other supported encoding.
+type encodingChecker struct {
+	source io.Reader
+	// head has the first two bytes, and tail the last tailBytes.
+	head, tail []byte
+}
+
+func (checker *encodingChecker) Read(buffer []byte) (int, error) {
+	const tailBytes = 4096
+	byteCount, err := checker.source.Read(buffer)
+	checker.head = append(checker.head, buffer[:min(byteCount, 2-len(checker.head))]...)
+	checker.tail = append(checker.tail, buffer[:byteCount]...)
+	checker.tail = checker.tail[:copy(checker.tail, checker.tail[max(0, len(checker.tail)-tailBytes):])]
+	if errors.Is(err, io.EOF) && checker.isMixed() {
+		err = errMixedEncodings
+	}
+	return byteCount, err
+}
+
+func (checker *encodingChecker) isMixed() bool {
+	if mark := string(checker.head); mark != "\xff\xfe" && mark != "\xfe\xff" {
+		return utf16RowPattern.Match(checker.tail)
+	}
+	end := checker.tail[bytes.LastIndexByte(checker.tail, 0)+1:]
+	_, lastLines, _ := bytes.Cut(end, []byte("\n")) // tail can begin inside a character
+	return utf8.Valid(lastLines) && utf8RowPattern.Match(end)
+}
