@@ -221,7 +221,7 @@ func (ledger *Ledger) DecidePause(inFlightCount int, isSettled bool) *Pause {
 			spending.UnmeasuredCallCount, spending.Name)}
 	case budgetUnreported:
 		unreportedCount, remedy := spending.Sample.GetUnreportedCount(), "or resume to allow more"
-		if spending.MaxCost > 0 {
+		if spending.GetUnknownCost() > 0 {
 			remedy = "and raise the budget"
 		}
 		ledger.resetUnreportedCount(spending)
@@ -240,9 +240,13 @@ func (ledger *Ledger) DecidePause(inFlightCount int, isSettled bool) *Pause {
 	}
 }
 
-// resetUnreportedCount lets a resume try a repaired service again, unless the budget is exact.
+// resetUnreportedCount makes the responses of an estimated budget calls of unknown cost. Those count only once there
+// is a mean, so until then a resume can try a repaired service.
 func (ledger *Ledger) resetUnreportedCount(spending pb.Spending) {
 	if spending.MaxCost == 0 {
+		if reported := spending.Sample.GetReportedCosts(); reported != nil {
+			reported.CallCount -= spending.Sample.UnreportedCount - int64(len(ledger.earlyLatencies[spending.Name]))
+		}
 		spending.Sample.UnreportedCount = 0
 		delete(ledger.earlyLatencies, spending.Name)
 	}

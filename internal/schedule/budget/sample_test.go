@@ -83,3 +83,16 @@ func TestALedgerWithoutReportedCostsKeepsItsSpending(t *testing.T) {
 	spender.start(entry, &pb.Progress{SavedSteps: 10, Usage: usageMap{"tokens": 800}})
 	require.EqualValues(t, 830+(3+2)*1000, spender.estimateTokens())
 }
+
+func TestAnEstimatedBudgetStaysSpentByUnreportedResponses(t *testing.T) {
+	spender := newSpender(1, &pb.Model{Budget: usageMap{"tokens": 10_000}})
+	callCount, cause := spender.saveUntilPaused(t, usageMap{"tokens": 100}, nil, nil, nil, nil)
+	require.Equal(t, 100, callCount)
+	require.EqualValues(t, 10_000, spender.estimateTokens())
+	require.Contains(t, cause, "raise the budget")
+	spender.failOver()
+	spender.SetModel(&pb.Model{Budget: usageMap{"tokens": 12_000}})
+	spender.Resume()
+	callCount, _ = spender.saveUntilPaused(t, usageMap{"tokens": 100})
+	require.Equal(t, 20, callCount)
+}

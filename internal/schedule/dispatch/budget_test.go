@@ -186,13 +186,12 @@ func TestServiceThatStopsReportingIsPausedAtTheBudgetThroughAFailover(t *testing
 	fixture.saveLedger(fixture.runs[0])
 	run := fixture.failOver()
 	fixture.addWorker(1, 5)
-	for _, expectedCount := range []int{40, 90} {
-		callCount, pause := fixture.answerUntilPaused(func(start Start) { fixture.saveStepsWithContent(start) })
-		require.Equal(t, expectedCount, callCount)
-		require.Contains(t, pause.Cause, `: 90 responses with content did not report "tokens"`)
-		require.NoError(t, run.ledger.GetEntry().CheckBudgets(run.ledger.GetProgress()))
-		run.Resume()
-	}
+	callCount, pause := fixture.answerUntilPaused(func(start Start) { fixture.saveStepsWithContent(start) })
+	require.Equal(t, 40, callCount)
+	require.Contains(t, pause.Cause, `: 90 responses with content did not report "tokens"`)
+	require.ErrorContains(t, run.ledger.GetEntry().CheckBudgets(run.ledger.GetProgress()), "90 calls of unknown cost")
+	run.Resume()
+	require.Empty(t, fixture.takeStarts(time.Second))
 }
 
 func TestFreeStepsPauseNoRun(t *testing.T) {
