@@ -95,16 +95,21 @@ func (recorder *UsageRecorder) ExtrapolateUsage(stepCount int) (forecasts []Usag
 	return forecasts
 }
 
-// limitPartsToWholes keeps a total from growing faster than one that includes it, which it would soon exceed.
+// limitPartsToWholes keeps a total from exceeding one that includes it, and from growing faster.
 func limitPartsToWholes(forecasts []Usage) {
 	for range 2 { // the depth of usageParts
 		for _, whole := range forecasts {
 			for index, part := range forecasts {
-				if slices.Contains(usageParts[whole.Name], part.Name) && part.PerCall <= whole.PerCall &&
-					part.GrowthPerStep > whole.GrowthPerStep {
-					forecasts[index].GrowthPerStep = whole.GrowthPerStep
-					forecasts[index].Total = part.TotalWithoutGrowth + whole.Total - whole.TotalWithoutGrowth
+				if !slices.Contains(usageParts[whole.Name], part.Name) || part.PerCall > whole.PerCall {
+					continue
 				}
+				if part.GrowthPerStep > whole.GrowthPerStep {
+					part.GrowthPerStep = whole.GrowthPerStep
+					part.Total = part.TotalWithoutGrowth + whole.Total - whole.TotalWithoutGrowth
+				}
+				part.Total = min(part.Total, whole.Total)
+				part.TotalWithoutGrowth = min(part.TotalWithoutGrowth, whole.TotalWithoutGrowth)
+				forecasts[index] = part
 			}
 		}
 	}
@@ -117,6 +122,7 @@ func (recorder *UsageRecorder) ExtrapolateLaterUsage(skippedCount, stepCount int
 		forecasts[index].Total -= skipped.Total
 		forecasts[index].TotalWithoutGrowth -= skipped.TotalWithoutGrowth
 	}
+	limitPartsToWholes(forecasts)
 	return forecasts
 }
 

@@ -54,3 +54,21 @@ func TestAPilotOfOneStepShowsNoGrowth(t *testing.T) {
 	require.Equal(t, []Usage{{Name: "tokens", PerCall: 3, Total: 30, TotalWithoutGrowth: 30}},
 		recorder.ExtrapolateUsage(10))
 }
+
+func TestAPartThatBeginsLateInThePilotStaysWithinItsWhole(t *testing.T) {
+	recorder := NewUsageRecorder(0)
+	for step := world.Step(1); step <= 50; step++ {
+		usage := []world.Usage{{Name: "prompt_tokens", Amount: 740 + 10*float64(step)}}
+		if usage[0].Amount >= 1024 {
+			usage = append(usage, world.Usage{Name: "cached_tokens", Amount: usage[0].Amount - 2*float64(50-step)})
+			usage[1].Amount = min(usage[0].Amount, 1.02*usage[1].Amount)
+		}
+		record := &world.Record{Usage: usage}
+		record.Step = step
+		recorder.AddRecord(record)
+	}
+	for _, forecasts := range [][]Usage{recorder.ExtrapolateUsage(500), recorder.ExtrapolateLaterUsage(60, 9000)} {
+		require.LessOrEqual(t, forecasts[0].Total, forecasts[1].Total)
+		require.LessOrEqual(t, forecasts[0].TotalWithoutGrowth, forecasts[1].TotalWithoutGrowth)
+	}
+}
