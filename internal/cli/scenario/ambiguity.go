@@ -134,8 +134,8 @@ func findCommentedElement(list *yaml.Node) string {
 	for _, element := range list.Content {
 		comments := element.HeadComment + "\n" + element.LineComment + "\n" + element.FootComment
 		for comment := range strings.SplitSeq(comments, "\n") {
-			isNote := element.Tag != "!!str" && (comment == element.LineComment || numberSignPattern.MatchString(comment))
-			if mayBeValue(comment) && !isNote {
+			isNote := comment == element.LineComment || numberSignPattern.MatchString(comment)
+			if mayBeValue(comment) && (element.Tag == "!!str" || !isNote) {
 				return comment
 			}
 		}

@@ -169,7 +169,11 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 		result, failure = caller.callService(ctx, target, &attempt, *body, digest)
 	}
 	if failure != nil {
-		failure.sanitize(target.secrets)
+		messageSecrets := target.secrets
+		if failure.isReadByRetry { // Like a record, it must not depend on the values of ordinary headers.
+			messageSecrets = target.keys
+		}
+		failure.sanitize(messageSecrets, target.secrets)
 		return Result{}, failure
 	}
 	result.InputDigest, result.Latency = digest, time.Since(startTime)-attempt.localTime

@@ -188,7 +188,7 @@ func FuzzErrorText(f *testing.F) {
 		require.LessOrEqual(t, len(header), maxMessageBytes)
 
 		failure := &Error{Message: text}
-		failure.sanitize(nil)
+		failure.sanitize(nil, nil)
 		require.True(t, utf8.ValidString(failure.Message))
 		require.False(t, strings.ContainsFunc(failure.Message, unicode.IsControl))
 		require.LessOrEqual(t, len(failure.Message), maxMessageBytes)

@@ -45,7 +45,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	if failure != nil {
 		verdict := pending.GetOverflowVerdict()
 		if verdict != nil && strings.HasPrefix(failure.Message, largeRequestAdvice) {
-			failure.Message, failure.IsTruncationProbe = verdict.Error(), true
+			failure.Message, failure.IsTruncationProbe, failure.isReadByRetry = verdict.Error(), true, true
 		} else if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
 			failure.Message = pending.NumberError(explainCompletionRefusal(target, failure)+failure.Message, false)
 		}
@@ -70,6 +70,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		failure = classifyCompletionError(target, received, usage, err)
 		if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
 			failure.Message = pending.NumberError(failure.Message, response != nil)
+			failure.isReadByRetry = failure.IsTruncationProbe || openai.IsQuotedByRetry(failure.Message)
 		}
 		return Result{}, failure
 	}

@@ -36,6 +36,8 @@ type Error struct {
 	IsPathLost bool
 	// These two are those of pb.CallReport.
 	MayBeQuotaExhausted, IsTruncationProbe bool
+	// isReadByRetry is set if Message quotes at most a reply's content, and shapes the next attempt's request.
+	isReadByRetry bool
 }
 
 func (failure *Error) Error() string { return failure.Message }
@@ -55,10 +57,10 @@ func (failure *Error) MayBeBilled() bool {
 
 // sanitize establishes the invariants of Message and Response. Redaction precedes
 // truncation, which could otherwise leave a prefix of a secret.
-func (failure *Error) sanitize(secrets []*regexp.Regexp) {
+func (failure *Error) sanitize(messageSecrets, secrets []*regexp.Regexp) {
 	// Searching all of a response of 32 MiB would occupy the worker for seconds.
 	message := failure.Message[:min(len(failure.Message), maxErrorResponseBytes)]
-	message = string(redactSecrets([]byte(message), secrets))
+	message = string(redactSecrets([]byte(message), messageSecrets))
 	response := string(redactSecrets(failure.Response[:min(len(failure.Response), maxErrorResponseBytes)], secrets))
 	message = strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "")
 	failure.Message = strings.Join(strings.FieldsFunc(message, func(character rune) bool {

@@ -105,3 +105,16 @@ func TestCompletion_AProbeThatOverflowsTheContextConfirmsTheCount(t *testing.T) 
 	require.True(t, refused.IsTruncationProbe)
 	require.Nil(t, callOnNewWorker(t, spec, refused))
 }
+
+func TestCompletion_AnOrdinaryHeaderChangesNoErrorThatARetryReads(t *testing.T) {
+	probedSpec, _ := startTruncatingService(t, 2048, 8192, 0)
+	rejectedSpec, _ := startCompletionService(t, "no object")
+	for _, spec := range []*pb.RunSpec{probedSpec, rejectedSpec} {
+		_, expected := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+		for _, value := range []string{"token", "reply", "JSON"} {
+			variables := environment{urlVariable: spec.Model.Urls[0], headersVariable: "X-Type: " + value}
+			_, err := newTestCaller(t, spec, variables).Call(t.Context(), newTestAttempt())
+			require.EqualError(t, err, expected.Error())
+		}
+	}
+}

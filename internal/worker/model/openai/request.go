@@ -122,7 +122,8 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	if err != nil {
 		return nil, nil, err
 	}
-	if adapter.allowsIdleSteps() && state.clearReachedDestination() {
+	mayFollowIdleStep := adapter.allowsIdleSteps() || adapter.revision >= 2 && adapter.spec.GetFirstStep() > 0
+	if mayFollowIdleStep && state.clearReachedDestination() {
 		request = new(*request)
 		request.Agent.Private = adapter.ClearReachedDestination(&request.Agent)
 	}

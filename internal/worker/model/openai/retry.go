@@ -28,6 +28,12 @@ func parseReplyError(message string) (replyNumber int, cause string) {
 	return max(replyNumber, 1), match[2]
 }
 
+// IsQuotedByRetry reports whether the next attempt's prompt quotes all of message, a result of NumberError.
+func IsQuotedByRetry(message string) bool {
+	replyNumber, cause := parseReplyError(message)
+	return replyNumber > 0 && !strings.HasPrefix(cause, unparsedReplyCause)
+}
+
 // NumberError returns the message of an invalid response as the next attempt needs it. isCausedByReply marks the error
 // of a reply that this package has accepted.
 func (pending *PendingStep) NumberError(message string, isCausedByReply bool) string {

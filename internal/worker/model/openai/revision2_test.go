@@ -155,3 +155,13 @@ func TestTemplate_ComparesIntegersOfAnySize(t *testing.T) {
 	require.NoError(t, err)
 	require.Negative(t, order)
 }
+
+func TestBuildRequest_OmitsAReachedDestinationWithoutIdleSteps(t *testing.T) {
+	agent := world.Agent{Position: world.Position{X: 4}, Private: []byte(`{"destination":{"x":4,"y":0}}`)}
+	adapter := newTestAdapter(t, "{{if .Destination}}still walking{{else}}has arrived{{end}}")
+	require.False(t, adapter.allowsIdleSteps())
+	adapter.spec.FirstStep = 1
+	body, _, err := adapter.BuildRequest(&world.Request{Step: 2, Agent: agent}, "")
+	require.NoError(t, err)
+	require.Contains(t, string(body), "has arrived")
+}
