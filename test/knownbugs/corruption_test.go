@@ -4,7 +4,6 @@ package knownbugs
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -67,20 +66,19 @@ func TestReplicaServesNoWrongContentUnderValidChecksums(t *testing.T) {
 	server.Terminate()
 	followers[0].Terminate() // A scrub needs all three replicas to repair one.
 
-	options := &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true}
-	database, err := pebble.Open(server.FindFiles("shard-0/state-*")[0], options)
-	require.NoError(t, err)
-	iterator, err := database.NewIter(nil)
-	require.NoError(t, err)
 	changedCount := 0
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		changed := bytes.ReplaceAll(iterator.Value(), []byte("original"), []byte("modified"))
-		if !bytes.Equal(changed, iterator.Value()) {
-			changedCount++
-			require.NoError(t, database.Set(iterator.Key(), changed, pebble.NoSync))
+	editStore(t, server, func(database *pebble.DB) error {
+		iterator, err := database.NewIter(nil)
+		require.NoError(t, err)
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			changed := bytes.ReplaceAll(iterator.Value(), []byte("original"), []byte("modified"))
+			if !bytes.Equal(changed, iterator.Value()) {
+				changedCount++
+				require.NoError(t, database.Set(iterator.Key(), changed, pebble.NoSync))
+			}
 		}
-	}
-	require.NoError(t, errors.Join(iterator.Close(), database.Flush(), database.Close()))
+		return iterator.Close()
+	})
 	require.Positive(t, changedCount)
 	server.Start()
 	var actual string

@@ -4,6 +4,7 @@ package knownbugs
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,17 @@ func TestValueOfAnOrdinaryHeaderNamedTokenIsNotRedacted(t *testing.T) {
 	w.runCommand("run", path, "--workers", "1")
 	output := w.exportRecords("town")[1].Output
 	require.Equal(knownbug.ExpectFailure(t), stopToken, output)
+}
+
+func TestPromptThatHasExactlyAContextSizeIsNotRepeated(t *testing.T) {
+	c := startCluster(t)
+	var firstWordCount atomic.Int64
+	model := startModel(t, func(call *modelCall) any {
+		wordCount := int64(len(strings.Fields(call.getPrompt())))
+		firstWordCount.CompareAndSwap(0, wordCount)
+		return buildSilentCompletion(buildTokenUsage(2048+int(wordCount-firstWordCount.Load()), 5))
+	})
+	settings := model.buildOpenAISettings(object{"prompt": strings.Repeat("lighthouse ", 1500)})
+	c.completeRun("town", buildScenario(buildAgents(1, nil), 1, settings))
+	require.EqualValues(knownbug.ExpectFailure(t), 1, model.callCount.Load())
 }

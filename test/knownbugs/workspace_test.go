@@ -29,12 +29,14 @@ const commandTimeout = 2 * time.Minute
 
 var (
 	binaryPath  string
-	buildBinary = sync.OnceValues(func() ([]byte, error) {
-		return exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "outstep/cmd/outstep").CombinedOutput()
-	})
+	buildBinary = sync.OnceValues(func() ([]byte, error) { return buildProgram(binaryPath, "outstep/cmd/outstep") })
 	// testSemaphore limits the load on the timing tests of other packages.
 	testSemaphore = make(chan struct{}, 4)
 )
+
+func buildProgram(outputPath, mainPackage string) (output []byte, err error) {
+	return exec.Command("go", "build", "-buildvcs=false", "-o", outputPath, mainPackage).CombinedOutput()
+}
 
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "outstep-knownbugs-")

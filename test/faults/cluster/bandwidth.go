@@ -9,9 +9,16 @@ func (cluster *Cluster) LimitBandwidth(server *Process, bytesPerSecond int64) (r
 	cluster.config.LogEvent("limit the peers of %s to %d bytes per second", server.Name, bytesPerSecond)
 	setDelay := func(delayPerByte int64) {
 		for _, peer := range cluster.GetActiveServers(server) {
-			peer.serverLinks[server].delayPerByte.Store(delayPerByte)
+			peer.serverLinks[server].delayPerByte[toTarget].Store(delayPerByte)
 		}
 	}
 	setDelay(int64(time.Second) / bytesPerSecond)
 	return func() { setDelay(0) }
+}
+
+// LimitDownloads slows what each server sends on each connection of the worker.
+func (process *Process) LimitDownloads(bytesPerSecond int64) {
+	for _, link := range process.serverLinks {
+		link.delayPerByte[toDialer].Store(int64(time.Second) / bytesPerSecond)
+	}
 }

@@ -23,8 +23,8 @@ type link struct {
 	connections map[net.Conn]*atomic.Uint64
 	// blocked is indexed by direction. Blocked bytes are delivered after healing, as TCP retransmission does.
 	blocked [2]bool
-	// delayPerByte is the time.Duration that each byte toward the target takes on its connection.
-	delayPerByte atomic.Int64
+	// delayPerByte is the time.Duration that each byte takes on its connection, indexed by direction.
+	delayPerByte [2]atomic.Int64
 	// blocksLargePackets holds back a connection's bytes toTarget, from the first read above maxSmallPacketBytes.
 	blocksLargePackets bool
 }
@@ -136,9 +136,7 @@ func (link *link) copyBytes(destination io.WriteCloser, source io.Reader, flow d
 	for {
 		count, readError := source.Read(buffer)
 		link.waitUntilUnblocked(flow, count)
-		if flow == toTarget {
-			time.Sleep(time.Duration(link.delayPerByte.Load() * int64(count)))
-		}
+		time.Sleep(time.Duration(link.delayPerByte[flow].Load() * int64(count)))
 		if _, err := destination.Write(buffer[:count]); err != nil || readError != nil {
 			return
 		}
