@@ -14,3 +14,6 @@ between two polls.
 **Cost.** One more request for each page load and server restart. After a reload, a server restart needs the token again. Proxies, and tunnels to another port, still get the token.
 
 **Tests.** `TestThePortsNextOwnerGetsNoValidCredential`.
+
+**Still open.** A proxy may spread a page's requests over several servers, which accept different signatures, and a page on plain
+HTTP outside loopback has no `crypto.subtle`. `TestThePortsNextOwnerGetsNoTokenThroughAProxy` is expected to fail.

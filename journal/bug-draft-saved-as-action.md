@@ -8,3 +8,5 @@
 patterns know only English, and cannot know every phrase; `structured_output`, the default, leaves no room for prose.
 
 **Test.** `TestReply_DraftInSeveralWordsOrWithdrawnIsRefused`.
+
+`TestDraftLabelInAnotherLanguageIsRecognized` is expected to fail.

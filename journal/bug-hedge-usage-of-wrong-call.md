@@ -13,3 +13,7 @@ reads from the disk after it reconnects.
 **Cost.** About 3 bytes a record in the feed.
 
 **Test.** `TestTheUsageOfAHedgeThatIsNotSavedIsCounted`.
+
+**Still open.** For those large records, the status can total the wrong call's usage. A fix changes the stored summaries, which
+replicas compare and derive again, so it needs a migration. `TestFollowRunSendsTheLatencyOfALargeStoredRecord` is expected to
+fail.

@@ -26,3 +26,6 @@ One run of 8 agents and 3 workers, whose prompts all had 2,048 tokens, took 56 c
 Among URLs with different contexts, a cut of under 50 tokens can pass.
 
 **Tests.** `TestReplyToATruncatedPromptIsNotSaved`, `TestPromptsThatHaveExactlyAContextSizeCauseNoPause` and `internal/worker/model/probe_test.go`.
+
+`TestReplyToAMildlyTruncatedPromptIsNotSaved` shows what remains, and `TestPromptThatHasExactlyAContextSizeIsNotRepeated` shows
+the cost. Both are expected to fail.

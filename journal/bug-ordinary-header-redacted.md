@@ -9,3 +9,6 @@ generated. Errors still hide every header value. The rule depends on the environ
 revision.
 
 **Test.** `TestRedaction_KeepsTheValueOfAHeaderThatIsNoKey`.
+
+**Still open.** A name that ends in `token` always counts, because a key that a person chose does not look generated.
+`TestValueOfAnOrdinaryHeaderNamedTokenIsNotRedacted` is expected to fail.

@@ -13,3 +13,5 @@
 **Remaining.** A worker that returns after that timeout can still have calls beside their replacements.
 
 **Test.** `TestDisconnectedCallsCountTowardLimitsUntilAnnouncedOrLost`.
+
+`TestIsolatedWorkerCountsTowardMaxConcurrentCalls` shows what remains, and is expected to fail.
