@@ -56,13 +56,31 @@ func TestWaitingSnapshotsShareTheirPolls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readCount = 100
 		handler, node := newReadingHandler(4)
+		// Concurrent first reads can load the ids more than once.
+		require.Equal(t, http.StatusOK, sendRequest(handler, "GET", runPath+"/agents", nil))
+		node.MessageCount.Store(0)
 		for range readCount {
 			go func() {
 				assert.Equal(t, http.StatusConflict, sendRequest(handler, "GET", runPath+"/snapshots/6?wait=9s", nil))
 			}()
 		}
 		time.Sleep(time.Minute)
-		// Each read looks up the run once.
-		require.Less(t, node.MessageCount.Load(), int64(readCount+10))
+		// Each read looks up the run once. All share five polls and the final one.
+		require.LessOrEqual(t, node.MessageCount.Load(), int64(readCount+6))
+	})
+}
+
+func TestAWaitingSnapshotIsNotRefusedWithoutAQuorumAtItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, node := newReadingHandler(4)
+		startTime := time.Now()
+		node.Intercept = func(ctx context.Context, _ int32) error {
+			if time.Since(startTime) >= 6*time.Second {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		require.Equal(t, api.CodeUnavailable, getOutcome(t, handler, newGetRequest(runPath+"/snapshots/6?wait=8s")))
+		time.Sleep(time.Minute) // The shared poll ends.
 	})
 }

@@ -9,6 +9,7 @@ package query
 import (
 	"context"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -57,6 +58,8 @@ type Cluster struct {
 
 	// stepWaits has the polls that calls of WaitForStep share.
 	stepWaits singleflight.Group
+	// unreachedTimes has the start of the latest final poll that found a run below a step.
+	unreachedTimes *lru.Cache[string, time.Time]
 
 	messageReads *semaphore.Weighted
 }
@@ -66,8 +69,9 @@ func New(config Config) *Cluster {
 	// lru.New fails only for a size below 1.
 	idTables, _ := lru.New[world.RunUID, []string](maxCachedIDTables)
 	histories, _ := lru.New[world.RunUID, checkedHistory](maxCachedHistories)
+	unreachedTimes, _ := lru.New[string, time.Time](maxCachedPollCount)
 	return &Cluster{
-		config: config, idTables: idTables, histories: histories,
+		config: config, idTables: idTables, histories: histories, unreachedTimes: unreachedTimes,
 		messageReads: semaphore.NewWeighted(maxMessageReadCount),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -63,6 +64,9 @@ type progressOptions struct {
 	includesLineage          bool
 }
 
+// maxCachedPollCount bounds Cluster.unreachedTimes. An eviction costs one more poll.
+const maxCachedPollCount = 4096
+
 // WaitForStep reports whether every clock reaches step within wait. Long waits for one step share their polls.
 func (cluster *Cluster) WaitForStep(
 	ctx context.Context, run *pb.Run, step world.Step, wait time.Duration,
@@ -70,24 +74,39 @@ func (cluster *Cluster) WaitForStep(
 	if wait <= maxReplicaWait {
 		return cluster.pollStep(ctx, run, step, wait)
 	}
+	key, deadline := fmt.Sprint(run.GetUid(), run.GetRewindGeneration(), step), time.Now().Add(wait)
+	// Another server may have served the step since any earlier poll, so a refusal needs one from the deadline on.
+	isRefused := func() bool {
+		unreachedTime, _ := cluster.unreachedTimes.Get(key)
+		return !unreachedTime.Before(deadline)
+	}
 	// One poll serves all callers, so no single caller may cancel it.
-	poll := func() (any, error) { return cluster.pollStep(context.WithoutCancel(ctx), run, step, maxReplicaWait) }
-	key, timeout := fmt.Sprint(run.GetUid(), run.GetRewindGeneration(), step), time.After(wait)
-	for pollCount := 0; ; pollCount++ {
+	joinPoll := func(pollWait time.Duration) <-chan singleflight.Result {
+		return cluster.stepWaits.DoChan(fmt.Sprint(key, " ", pollWait), func() (any, error) {
+			startTime := time.Now()
+			if isRefused() {
+				return false, nil
+			}
+			isReached, err := cluster.pollStep(context.WithoutCancel(ctx), run, step, pollWait)
+			if !isReached && err == nil && pollWait == 0 {
+				cluster.unreachedTimes.Add(key, startTime)
+			}
+			return isReached, err
+		})
+	}
+	for pollWait, timeout := maxReplicaWait, time.After(wait); !isRefused(); {
 		select {
-		case result := <-cluster.stepWaits.DoChan(key, poll):
+		case result := <-joinPoll(pollWait):
 			if isReached := result.Val.(bool); isReached || result.Err != nil {
 				return isReached, result.Err
 			}
 		case <-timeout:
-			if pollCount < 2 { // The first poll may have begun before this call, so it cannot justify a refusal.
-				return cluster.pollStep(ctx, run, step, 0)
-			}
-			return false, nil
+			pollWait = 0
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
 	}
+	return false, nil
 }
 
 // pollStep waits for one shard at a time, so its load does not grow with the shard count.
