@@ -114,3 +114,16 @@ func TestAGapOfOneSlowCallIsNoStall(t *testing.T) {
 	page.evaluateScript(t, "window.stalledSeconds = 1801")
 	page.waitForText("#state", "stalled")
 }
+
+func TestAFocusedOutputIsNotListedUnderAnotherAgent(t *testing.T) {
+	t.Parallel()
+	page, _ := openHeldRun(t)
+	page.findAgent(nearID)
+	page.waitForText("#agent-id", nearID)
+	page.findAgent(farID)
+	page.waitForText("#outputs", "thought, 10")
+	page.evaluateScript(t, formatQuery("#outputs .output")+".focus()")
+	page.evaluateScript(t, "history.back()")
+	page.waitForText("#agent-id", nearID)
+	require.NotContains(t, page.getText("#outputs"), "thought, 10")
+}

@@ -126,7 +126,8 @@ export class Inspector {
       return;
     }
     const { id, ids, index, rules, step, isLatest, record, neighbors } = this.#details;
-    if (id !== this.#renderedID) {
+    const isNewAgent = id !== this.#renderedID;
+    if (isNewAgent) {
       [this.#renderedID, this.#listedNeighborCount, this.#expandedStep] = [id, neighborPageSize, null];
       if (hasTextSelection(getElement("agent"))) {
         getSelection().removeAllRanges(); // It would keep the previous agent's text on the page.
@@ -142,6 +143,9 @@ export class Inspector {
     renderNeighbors(this.#details, this.#listedNeighborCount);
     getElement("next-step").hidden = !isLatest || !isActive(this.#run);
     updateChildren("chain", ...(chain?.map(createStepRow) ?? [createText("muted", "Unknown.")]));
+    if (isNewAgent) { // updateChildren keeps a row of the previous agent that has the focus.
+      getElement("agent").querySelectorAll(".outdated").forEach((row) => row.remove());
+    }
     // Selected text stays until it is copied. Its heading names its step.
     if (!hasTextSelection(getElement("values"))) {
       updateChildren("values-heading", `State at step ${formatCount(step)}`);
