@@ -17,3 +17,5 @@ At step 0 the run is more likely no fork at all, so that is refused, and the mes
 **Cost.** An optional field in the spec, on which no record depends.
 
 **Test.** `TestAnExistingForkAcceptsOnlyItsOwnOriginAndEdits`.
+
+`TestForkOfAnEarlierReleaseRefusesAnotherOrigin` is expected to fail.

@@ -23,3 +23,5 @@ end the documented restart on copied directories and on replaced disks, and the 
 
 **Tests.** `TestMembership_StaleServerAndEmptyDisksWaitForTheOthers` and the random fault `stale servers alone` in the simulation, and
 `placement/holders_test.go`.
+
+`TestStaleServerAndEmptyDisksContinueNoOldHistory` shows what remains, and is expected to fail.

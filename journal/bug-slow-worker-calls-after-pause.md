@@ -15,3 +15,5 @@ so a worker on such a link would never work.
 **Limits.** Only Linux servers measure the backlog. Data that a proxy has already buffered is not discarded.
 
 **Tests.** `TestResetIfBacklogged_ClosesOnlyAConnectionWithUndeliveredData`, `TestSession_EndsWithoutWaitingForASlowWorkerToReadItsTasks`.
+
+`TestTasksThatAProxyHasBufferedStartNoCallAfterAPause` is expected to fail.
