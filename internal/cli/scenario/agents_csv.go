@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -22,9 +23,11 @@ type cellEncoder func(buffer []byte, cell string) ([]byte, error)
 type csvScanner struct {
 	layout    fileLayout
 	delimiter rune
-	// names and encoders have an element for each column, once the header is read.
+	// names, encoders and isPadded have an element for each column, once the header is read.
 	names    []string
 	encoders []cellEncoder
+	// isPadded is set if a space precedes the name, except for ids, which are trimmed.
+	isPadded []bool
 	// members are those of the current row, and buffer holds their values.
 	members []member
 	buffer  []byte
@@ -97,6 +100,10 @@ func (scanner *csvScanner) readRow(line int, cells []string, visit agentVisitor)
 			continue
 		}
 		scanner.buffer, err = scanner.encoders[index](scanner.buffer, cell)
+		if err == nil && scanner.isPadded[index] && bytes.HasPrefix(scanner.buffer[start:], []byte(`" `)) {
+			err = errors.New("the header and this cell have a space after the delimiter; " +
+				"remove those spaces, or only the header's if they belong to the values")
+		}
 		if err != nil {
 			return fmt.Errorf("column %.64q: %w", name, err)
 		}
@@ -129,6 +136,8 @@ func (scanner *csvScanner) readHeader(cells []string) error {
 		name := strings.TrimSpace(cell)
 		scanner.names = append(scanner.names, name)
 		scanner.encoders = append(scanner.encoders, scanner.layout.selectEncoder(name))
+		isID := name == scanner.layout.Columns.getIDColumn()
+		scanner.isPadded = append(scanner.isPadded, !isID && strings.HasPrefix(cell, " "))
 	}
 	idColumn := scanner.layout.Columns.getIDColumn()
 	if slices.Contains(scanner.names, idColumn) {

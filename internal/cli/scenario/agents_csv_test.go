@@ -30,3 +30,10 @@ func TestAFinalRowOfTotalsIsRefused(t *testing.T) {
 		assert.NoError(t, scanCSVText(text), text)
 	}
 }
+
+func TestASpaceAfterEachDelimiterDoesNotBecomeText(t *testing.T) {
+	assert.ErrorContains(t, scanCSVText("id, job\nada, baker\n"), `:2: column "job": the header and this cell`)
+	for _, text := range []string{"id,job\nada, baker\n", "x, y, id\n1, 2, ada\n", "id, job\nada,baker\n"} {
+		assert.NoError(t, scanCSVText(text), text)
+	}
+}

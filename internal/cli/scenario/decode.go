@@ -155,6 +155,8 @@ func decodeScalar(node *yaml.Node, target reflect.Value) bool {
 		// The spelling is kept, so that version: 1.10 is not 1.1.
 		target.SetString(node.Value)
 		return true
+	case (target.CanInt() || target.CanUint()) && thousandsPattern.MatchString(node.Value):
+		return false
 	case target.CanInt(), target.CanUint(), target.CanFloat(), target.Kind() == reflect.Bool:
 		return !leadingZeroPattern.MatchString(node.Value) && node.Load(target.Addr().Interface()) == nil
 	default:
@@ -210,6 +212,8 @@ func describeNode(node *yaml.Node) string {
 		return fmt.Sprintf("the string %.64q", node.Value)
 	case leadingZeroPattern.MatchString(node.Value):
 		return fmt.Sprintf("%.64q, whose leading zero could mean octal", node.Value)
+	case thousandsPattern.MatchString(node.Value):
+		return fmt.Sprintf("%q, whose '.' could be a thousands separator", node.Value)
 	default:
 		return fmt.Sprintf("%.64q", node.Value)
 	}

@@ -169,3 +169,12 @@ func TestOrdinaryCommentsBesideParamsAreAccepted(t *testing.T) {
 	require.JSONEq(t, `{"tax":0.3,"mayor":null,"motto":"hi","hours":[9],"shops":["bakery",{"name":"inn"}],
 		"text":"a \u2028 b\u0085"}`, loaded.Spec.GetParams())
 }
+
+func TestAnIntegerWithAPossibleThousandsSeparatorIsRefused(t *testing.T) {
+	for _, override := range []string{"steps=5.000", "world.width=100.000"} {
+		_, err := loadFiles(t, minimalScenario, minimalAgents, override)
+		assert.ErrorContains(t, err, "thousands separator", override)
+	}
+	_, err := loadFiles(t, minimalScenario, minimalAgents, "steps=5.0", "model.budget.dollars=1.000")
+	assert.NoError(t, err)
+}
