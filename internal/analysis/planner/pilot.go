@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,19 +47,24 @@ func CheckPilotSpec(pilot, planned *pb.RunSpec) error {
 		key = "model.openai"
 	case plannedTown.GetSettings() != pilotTown.GetSettings():
 		key = "model.stub"
+	case strings.Contains(plannedModel.GetOpenai().GetSystemPrompt()+plannedModel.GetOpenai().GetPrompt(),
+		".Neighbors") && !haveSameNeighbors(planned.GetRules(), pilot.GetRules()):
+		key = "radius, metric or max_neighbors, and so in its prompts"
 	default:
 		return nil
 	}
 	return fmt.Errorf("the scenario differs in %s, whose effect the saved steps cannot show", key)
 }
 
+func haveSameNeighbors(first, second world.Rules) bool {
+	return first.Radius == second.Radius && first.Metric == second.Metric && first.MaxNeighbors == second.MaxNeighbors
+}
+
 // CheckPilotTrace returns an error unless a run with trace.Rules could produce the positions and the idle
 // steps in trace.
 func CheckPilotTrace(trace *workload.Trace, pilotRules world.Rules) error {
 	previous, rules := trace.Frames[0], trace.Rules
-	hasSameNeighbors := rules.Radius == pilotRules.Radius && rules.Metric == pilotRules.Metric &&
-		rules.MaxNeighbors == pilotRules.MaxNeighbors
-	if !hasSameNeighbors && trace.CountSteps(workload.IdleUntilChange, workload.WakingCall) > 0 {
+	if !haveSameNeighbors(rules, pilotRules) && trace.CountSteps(workload.IdleUntilChange, workload.WakingCall) > 0 {
 		return errors.New("the scenario differs in radius, metric or max_neighbors, which decide when idle agents wake")
 	}
 	for _, frame := range trace.Frames {
