@@ -3,6 +3,8 @@ package coordinatorserver
 import (
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"outstep/internal/cpucache"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/inputcodec"
@@ -10,7 +12,7 @@ import (
 	"outstep/internal/world"
 )
 
-// A message takes no further task once its inputs have messageTargetBytes. Only a whole
+// A message takes no further task once its inputs and settings have messageTargetBytes. Only a whole
 // message renews a worker's lease, so a large one on a slow link would end the session.
 const messageTargetBytes = 256 << 10
 
@@ -68,8 +70,9 @@ func (encoder *messageEncoder) sendTasks(tasks []coordinator.Task, controls *pb.
 func (encoder *messageEncoder) encodeTasks(
 	buffer *messageBuffer, tasks []coordinator.Task,
 ) (runs []*pb.Run, encoded []*pb.Task) {
-	index, targetBytes := 0, messageTargetBytes
-	for buffer.inputs = buffer.inputs[:0]; index < len(tasks) && len(buffer.inputs) < targetBytes; index++ {
+	index, settingsBytes, targetBytes := 0, 0, messageTargetBytes
+	buffer.inputs = buffer.inputs[:0]
+	for ; index < len(tasks) && len(buffer.inputs)+settingsBytes < targetBytes; index++ {
 		preloadInputs(tasks, index)
 		task := &tasks[index]
 		if task.Recheck {
@@ -77,6 +80,7 @@ func (encoder *messageEncoder) encodeTasks(
 		}
 		if encoder.sentRuns[task.Run] != task.Description.GetSpec() {
 			encoder.sentRuns[task.Run], runs = task.Description.GetSpec(), append(runs, task.Description)
+			settingsBytes += proto.Size(task.Description)
 		}
 		if index == len(buffer.tasks) {
 			buffer.tasks = append(buffer.tasks, &pb.Task{Input: &pb.Input{}})

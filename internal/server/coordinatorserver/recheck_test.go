@@ -30,3 +30,22 @@ func TestRechecksTravelInMessagesThatASlowLinkDeliversWithinTheLease(t *testing.
 	require.NoError(t, encoder.sendTasks(tasks, &pb.CoordinatorMessage{}))
 	require.Equal(t, taskCount, sentCount)
 }
+
+func TestTheSettingsOfManyRunsAreSpreadOverMessages(t *testing.T) {
+	tasks := make([]coordinator.Task, 100)
+	for index := range tasks {
+		tasks[index] = coordinator.Task{
+			IDs: []string{"a"}, State: world.State{Public: &world.Value{}},
+			Description: &pb.Run{Spec: &pb.RunSpec{Params: string(bytes.Repeat([]byte("1"), 64<<10))}},
+		}
+		tasks[index].Run = world.RunUID(index + 1)
+	}
+	sentCount := 0
+	encoder := newMessageEncoder(func(message *pb.CoordinatorMessage) error {
+		require.Less(t, proto.Size(message), 2*messageTargetBytes)
+		sentCount += len(message.Runs)
+		return nil
+	})
+	require.NoError(t, encoder.sendTasks(tasks, &pb.CoordinatorMessage{}))
+	require.Len(t, tasks, sentCount)
+}
