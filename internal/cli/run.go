@@ -18,6 +18,7 @@ import (
 	"outstep/internal/cli/client"
 	"outstep/internal/cli/localcluster"
 	"outstep/internal/filelimit"
+	"outstep/internal/logbuffer"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/storage/replica"
@@ -77,6 +78,8 @@ Ctrl-C saves the calls in flight and stops. The same command resumes an interrup
 			run.slotCount = min(1+(totalCount-1)/max(run.workerCount, 1), worker.MaxSlotCount)
 		}
 		signal.Ignore(syscall.SIGPIPE) // a run outlives the reader of its progress
+		flushLog := logbuffer.Install()
+		defer flushLog()
 		run.stdout, run.stderr = command.OutOrStdout(), command.ErrOrStderr()
 		return run.execute(command.Context())
 	}

@@ -216,3 +216,21 @@ func TestRunRefusesAnAddressInUse(t *testing.T) {
 	path := startModel(t, respondIdle).writeScenario(t, 1, buildAgentLines(1)...)
 	startOutstep(t, "run", path, "--listen", listener.Addr().String()).requireExit(1, "address already in use")
 }
+
+func TestRunRestartsCrashedWorkersWhileItsStderrIsBlocked(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	local := startLocalRun(t)
+	local.stderr.mutex.Lock() // Nothing reads the pipe any more.
+	defer local.stderr.mutex.Unlock()
+	pipe, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/2", local.command.Process.Pid), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer pipe.Close()
+	require.NoError(t, pipe.SetWriteDeadline(time.Now().Add(time.Second)))
+	_, err = pipe.Write(make([]byte, 4<<20))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	for _, processID := range local.listChildren()["worker"] {
+		require.NoError(t, syscall.Kill(processID, syscall.SIGKILL))
+	}
+	local.model.waitForCalls(t, 12)
+	close(local.release)
+}
