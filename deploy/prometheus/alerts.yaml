@@ -78,11 +78,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is 90% full, or will have less than 1 GiB in 4 hours."
-      # A repair usually ends between two scrapes. The second term covers corruption that is found before the first.
+      # A repair usually ends between two scrapes. The other terms cover corruption found before a process's first.
       - alert: OutstepCorruptionFound
         expr: |
           increase(outstep_cluster_corruptions_total[1h]) > 0
           or (outstep_cluster_corruptions_total > 0 unless outstep_cluster_corruptions_total offset 1h)
+          or (outstep_cluster_corruptions_total > 0 and ignoring (server) time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "Server {{ $labels.server }} has found corrupt data; check its disk and memory."

@@ -118,6 +118,18 @@ tests:
           - {labels: '{alertname="OutstepCorruptionFound",server="3"}', value: 1}
       - {expr: *firing, eval_time: 70m}
 
+  - name: corruption that a restart finds warns, even if the counter had that value before
+    interval: 1m
+    input_series:
+      - {series: 'outstep_cluster_corruptions_total{instance="a",server="1"}', values: 1+0x90}
+      - {series: 'process_start_time_seconds{instance="a"}', values: 0+0x79 4800+0x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 70m}
+      - expr: *firing
+        eval_time: 85m
+        exp_samples:
+          - {labels: '{alertname="OutstepCorruptionFound",instance="a",server="1"}', value: 1}
+
   - name: a lasting corrupt replica or conflict is critical
     interval: 1m
     input_series:
