@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -114,10 +115,13 @@ func (options *exportOptions) exportRecords(ctx context.Context, run openRun, ou
 	return writer.Finish()
 }
 
+// descriptorPathPattern matches a file that the shell has opened, and may be appending to.
+var descriptorPathPattern = regexp.MustCompile(`^/(dev/std(out|err)|(dev|proc/\w+)/fd/\d+)$`)
+
 // writeOutputFile replaces a regular file atomically, through any symbolic link. A device or pipe is written directly.
 func writeOutputFile(path string, write func(io.Writer) error) error {
 	info, statErr := os.Stat(path)
-	if statErr == nil && !info.Mode().IsRegular() || path == "/dev/stdout" {
+	if statErr == nil && !info.Mode().IsRegular() || descriptorPathPattern.MatchString(path) {
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 		if err != nil {
 			return newInputError("--output: %w", err)
