@@ -1,6 +1,9 @@
 package pb
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // CountTerms returns the number of terms that begin at or before index.
 func (history *LogHistory) CountTerms(index uint64) int {
@@ -33,4 +36,10 @@ func (history *LogHistory) CopyUpTo(lastIndex uint64) *LogHistory {
 		Configurations: slices.Clone(history.Configurations[:CountUpTo(history.Configurations, lastIndex)]),
 		Epochs:         slices.Clone(history.Epochs[:CountUpTo(history.Epochs, lastIndex)]),
 	}
+}
+
+// IsBefore orders positions as Raft orders logs. nil is the least.
+func (position *LogPosition) IsBefore(other *LogPosition) bool {
+	return cmp.Or(cmp.Compare(position.GetTerm(), other.GetTerm()),
+		cmp.Compare(position.GetIndex(), other.GetIndex())) < 0
 }

@@ -162,7 +162,12 @@ func (tables *watchedTables) receiveTables(
 	if tables.hasTable(watch) {
 		expiry.Reset()
 	}
-	stream, table, err := openTableStream(transport.WithAnyCluster(ctx), watch.server, option, tables.buildEvidence)
+	var evidence *pb.ClusterEvidence
+	buildEvidence := func() *pb.ClusterEvidence {
+		evidence = tables.buildEvidence()
+		return evidence
+	}
+	stream, table, err := openTableStream(transport.WithAnyCluster(ctx), watch.server, option, buildEvidence)
 	expiry.Stop()
 	for previous := (*pb.Routing)(nil); err == nil; table, err = stream.Recv() {
 		commits := table.Commits
@@ -170,7 +175,9 @@ func (tables *watchedTables) receiveTables(
 		if !proto.Equal(table, previous) {
 			tables.setTable(watch, table, cancel)
 		}
-		tables.recordCommits(table.GetClusterId(), commits)
+		if tables.recordCommits(table.GetClusterId(), commits, evidence) {
+			return true, nil
+		}
 		hasAnswered, previous = true, table
 	}
 	if ctx.Err() != nil {

@@ -26,10 +26,13 @@ func (server *server) WatchRouting(evidence *pb.ClusterEvidence, stream rpc.Shar
 			<-server.witnessSlots
 		}
 	}()
+	filter := newCommitFilter(evidence, func(shard int32) error {
+		return server.shards[shard].group.WaitReadBarrier(stream.Context())
+	})
 	for {
 		shared, changed := server.host.GetRouting()
 		table := proto.CloneOf(shared)
-		table.Commits = server.host.ListCommits(table)
+		table.Commits = filter.removeUnconfirmed(server.host.ListCommits())
 		if !proto.Equal(table, sent) {
 			if err := stream.Send(table); err != nil {
 				return err
@@ -39,6 +42,8 @@ func (server *server) WatchRouting(evidence *pb.ClusterEvidence, stream rpc.Shar
 		select {
 		case <-changed:
 		case <-ticks:
+		case result := <-filter.barrierResults:
+			filter.recordBarrier(result)
 		case witnessSlots <- struct{}{}:
 			witnessSlots, ticks = nil, time.Tick(commitInterval)
 		case <-stream.Context().Done():

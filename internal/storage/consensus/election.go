@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"outstep/internal/pb"
 )
 
 // Only a leader's Raft node is ticked. The core times elections itself, because
@@ -80,6 +83,19 @@ func (e *electionTimer) mayVoteFor(last position) bool {
 		}
 	}
 	return true
+}
+
+// mayFollow reports whether Raft may hear a leader of term. A disk that has lost its vote in a later term would give
+// a deposed leader its quorum back. So the checks of a vote apply, unless the other voters are a quorum in that term.
+func (e *electionTimer) mayFollow(term uint64) bool {
+	return e.mayVoteFor(position{term: term, index: math.MaxUint64}) || !e.self.isMember() ||
+		slices.ContainsFunc(e.sessions.peers, func(leader *peer) bool {
+			return leader.status.GetIsLeader() && leader.status.Term == term &&
+				hasQuorum(leader.status.Configuration, func(voter *pb.ShardMember) bool {
+					peer := e.sessions.findByRaftID(voter.RaftId)
+					return e.sessions.isLive(peer) && peer.status.Term == term
+				})
+		})
 }
 
 func (e *electionTimer) mayCampaign() bool {

@@ -102,3 +102,21 @@ func TestAWitnessedCommitDelaysOnlyTheElectionOfARolledBackMajority(t *testing.T
 		group.requireSettled()
 	}
 }
+
+func TestARolledBackDiskGivesADeposedLeaderNoQuorum(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	paused, snapshot := group.replicas[1], group.cloneDisk(group.replicas[2].disk)
+	group.stopReplica(1)
+	require.True(t, group.commitEntry())
+	last := group.findLeader().self.log.getPosition()
+	intact := group.stopReplica(3)
+	group.restartReplica(2, snapshot)
+	group.replicas[1] = paused
+	paused.proposeRecord()
+	group.runTicks(ticksPerSecond / 2) // No worker has connected yet.
+	group.placement.WitnessedCommit = &pb.LogPosition{Term: last.term, Index: last.index}
+	group.setPlacement(group.placement)
+	require.False(t, group.commitEntry())
+	group.restartReplica(3, intact)
+	group.requireSettled()
+}

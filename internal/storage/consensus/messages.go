@@ -9,6 +9,8 @@ import (
 	"outstep/internal/pb"
 )
 
+var leaderMessageTypes = []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap}
+
 // HandleMessage processes a message from a peer. It does not modify message.
 func (c *Core) HandleMessage(message *pb.ReplicaMessage) {
 	if message.Status != nil {
@@ -98,6 +100,9 @@ func (c *Core) handleRaftMessage(peer *peer, message *raftpb.Message) {
 	if contradictsLog(message, c.self) {
 		peer.admission = admissionDiverged
 		c.halt(c.sessions.makeDivergenceError(peer))
+		return
+	}
+	if slices.Contains(leaderMessageTypes, message.GetType()) && !c.election.mayFollow(message.GetTerm()) {
 		return
 	}
 	switch message.GetType() {

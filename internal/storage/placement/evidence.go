@@ -25,7 +25,7 @@ func (c *Core) HandleEvidence(evidence *pb.ClusterEvidence) {
 	c.evidence.serverIDs[clusterID] = sortUnion(c.evidence.serverIDs[clusterID], evidence.GetServerIds())
 	for shard, commit := range evidence.GetCommits() {
 		key := clusterShard{clusterID, int(shard)}
-		if known := c.evidence.commits[key]; commit.GetIndex() > known.GetIndex() {
+		if c.evidence.commits[key].IsBefore(commit) {
 			c.evidence.commits[key] = commit
 		}
 	}

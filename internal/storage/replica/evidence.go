@@ -6,10 +6,10 @@ import (
 )
 
 // ListCommits returns pb.Routing.Commits for a table of this server.
-func (h *Host[M]) ListCommits(table *pb.Routing) map[int32]*pb.LogPosition {
+func (h *Host[M]) ListCommits() map[int32]*pb.LogPosition {
 	commits := map[int32]*pb.LogPosition{}
 	for shard, group := range h.groups.getCurrent() {
-		if table.Shards[shard].GetLeader() == h.config.NodeID {
+		if group.view.Load().IsLeading {
 			// The term is read first, so an entry that is applied in between cannot make the position too great.
 			current := group.machines.getCurrent()
 			commits[int32(shard)] = &pb.LogPosition{Term: current.GetAppliedTerm(), Index: current.GetAppliedIndex()}
