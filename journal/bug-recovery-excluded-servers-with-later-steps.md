@@ -13,3 +13,12 @@ Cost: up to 3 s for each of the two checks if an address drops packets. A server
 survivors names, cannot be waited for. A plain HTTP request gets only the server's check.
 
 Tests: `TestCore_RecoverCluster_WaitsForAServerThatTheMapLacks`, `TestRecoverCluster_RefusesToExcludeAServerThatAnswers`.
+
+## Two ways around the command's check
+
+Another model tester removed a majority that was 40 ms away. The command asked a learned address only after its first poll had answered.
+It now fetches the server lists itself, and waits for every address in them. Test:
+`TestRecoverCluster_AsksALostServerThatHasNotAnsweredThePollYet`.
+
+Commands of earlier releases have no such check, so the servers now refuse their recoveries. Other HTTP clients are accepted as before.
+Test: `TestOnlyAnOlderCommandIsRefusedARecovery`.

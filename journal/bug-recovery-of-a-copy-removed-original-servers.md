@@ -10,3 +10,9 @@ a trial: a move of all servers looks the same, and their workers would refuse it
 Cost: servers that move together, and name only each other, wait until another member is given a new address. A copy whose `--peers` names
 a server of the original still reaches it. Tests: `TestACopyContactsNoServerOfTheOriginal`, and for the converse
 `TestAMovedServerContactsTheMembersThatItsPeersOmit`.
+
+## A server that was added to the copy
+
+Another model tester named the lost server at a new address in the copy's `--peers`. The map kept the original's address, to which a
+server that was added later sent its removal notice. A relocated recovery now stores the address from `--peers`. Independently, a server
+ignores a notice from a node id that it hears at another address. Test: `TestARecoveredCopyKeepsNoAddressOfALostServerThatItsPeersName`.

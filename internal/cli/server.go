@@ -79,9 +79,6 @@ SIGTERM hands over leadership and stops.`,
 		if config.HealingDelay < 0 {
 			return newInputError("--healing-delay must not be negative, got %v", config.HealingDelay)
 		}
-		if err := placement.CheckReplicaCount(config.ReplicaCount, len(config.Peers)); err != nil {
-			return newInputError("--replicas and --peers: %w", err)
-		}
 		config.Listen = cmp.Or(config.Listen, config.Peers[config.NodeID])
 		config.Security, err = security.loadSecurity()
 		if err := cmp.Or(err,

@@ -154,7 +154,9 @@ type ClusterMap struct {
 	// By ascending id. Removed servers stay, so that their ids are not used again.
 	Servers []*Server `protobuf:"bytes,7,rep,name=servers,proto3" json:"servers,omitempty"`
 	// Indexed by shard.
-	Shards        []*ShardPlacement `protobuf:"bytes,8,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardPlacement `protobuf:"bytes,8,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Grows with each MembershipChange that has expected_request_count, even one that changes nothing else.
+	RequestCount  uint64 `protobuf:"varint,9,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *ClusterMap) GetShards() []*ShardPlacement {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
 }
 
 type Server struct {
@@ -402,9 +411,11 @@ type MembershipChange struct {
 	AddedServers      []*Server `protobuf:"bytes,1,rep,name=added_servers,json=addedServers,proto3" json:"added_servers,omitempty"`
 	DecommissionedIds []uint64  `protobuf:"varint,2,rep,packed,name=decommissioned_ids,json=decommissionedIds,proto3" json:"decommissioned_ids,omitempty"`
 	// 3 or 5, or 0 to keep the count.
-	ReplicaCount  int32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaCount int32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// If present, the change fails with ABORTED unless this is ClusterMap.request_count.
+	ExpectedRequestCount *uint64 `protobuf:"varint,4,opt,name=expected_request_count,json=expectedRequestCount,proto3,oneof" json:"expected_request_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MembershipChange) Reset() {
@@ -454,6 +465,13 @@ func (x *MembershipChange) GetDecommissionedIds() []uint64 {
 func (x *MembershipChange) GetReplicaCount() int32 {
 	if x != nil {
 		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *MembershipChange) GetExpectedRequestCount() uint64 {
+	if x != nil && x.ExpectedRequestCount != nil {
+		return *x.ExpectedRequestCount
 	}
 	return 0
 }
@@ -637,7 +655,9 @@ type ServerHealth struct {
 	// Counts only the time during which the sender ran and shard 0 had a leader.
 	Downtime *durationpb.Duration `protobuf:"bytes,3,opt,name=downtime,proto3" json:"downtime,omitempty"`
 	// Absent unless the sender hears it directly.
-	Report        *ServerReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	Report *ServerReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	// The servers that it does not hear, although both have been up for long enough to connect. Ascending.
+	UnheardIds    []uint64 `protobuf:"varint,5,rep,packed,name=unheard_ids,json=unheardIds,proto3" json:"unheard_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +716,13 @@ func (x *ServerHealth) GetDowntime() *durationpb.Duration {
 func (x *ServerHealth) GetReport() *ServerReport {
 	if x != nil {
 		return x.Report
+	}
+	return nil
+}
+
+func (x *ServerHealth) GetUnheardIds() []uint64 {
+	if x != nil {
+		return x.UnheardIds
 	}
 	return nil
 }
@@ -860,7 +887,7 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\x05R\n" +
 	"shardCount\x12#\n" +
-	"\rreplica_count\x18\x03 \x01(\x05R\freplicaCount\"\xc9\x02\n" +
+	"\rreplica_count\x18\x03 \x01(\x05R\freplicaCount\"\xee\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -871,7 +898,8 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12#\n" +
 	"\rreplica_count\x18\x06 \x01(\x05R\freplicaCount\x12,\n" +
 	"\aservers\x18\a \x03(\v2\x12.outstep.v1.ServerR\aservers\x122\n" +
-	"\x06shards\x18\b \x03(\v2\x1a.outstep.v1.ShardPlacementR\x06shards\"\xa0\x01\n" +
+	"\x06shards\x18\b \x03(\v2\x1a.outstep.v1.ShardPlacementR\x06shards\x12#\n" +
+	"\rrequest_count\x18\t \x01(\x04R\frequestCount\"\xa0\x01\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -882,11 +910,13 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12*\n" +
 	"\x11previous_node_ids\x18\x02 \x03(\x04R\x0fpreviousNodeIds\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12&\n" +
-	"\x0ffailed_node_ids\x18\x04 \x03(\x04R\rfailedNodeIds\"\x9f\x01\n" +
+	"\x0ffailed_node_ids\x18\x04 \x03(\x04R\rfailedNodeIds\"\xf5\x01\n" +
 	"\x10MembershipChange\x127\n" +
 	"\radded_servers\x18\x01 \x03(\v2\x12.outstep.v1.ServerR\faddedServers\x12-\n" +
 	"\x12decommissioned_ids\x18\x02 \x03(\x04R\x11decommissionedIds\x12#\n" +
-	"\rreplica_count\x18\x03 \x01(\x05R\freplicaCount\"E\n" +
+	"\rreplica_count\x18\x03 \x01(\x05R\freplicaCount\x129\n" +
+	"\x16expected_request_count\x18\x04 \x01(\x04H\x00R\x14expectedRequestCount\x88\x01\x01B\x19\n" +
+	"\x17_expected_request_count\"E\n" +
 	"\x0fRecoveryRequest\x12\x19\n" +
 	"\blost_ids\x18\x01 \x03(\x04R\alostIds\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"*\n" +
@@ -897,12 +927,14 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\aservers\x18\x02 \x03(\v2\x18.outstep.v1.ServerHealthR\aservers\x128\n" +
 	"\n" +
 	"heal_delay\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\thealDelay\x12+\n" +
-	"\x11capacity_problems\x18\x04 \x03(\tR\x10capacityProblems\"\x9c\x01\n" +
+	"\x11capacity_problems\x18\x04 \x03(\tR\x10capacityProblems\"\xbd\x01\n" +
 	"\fServerHealth\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
 	"\x05is_up\x18\x02 \x01(\bR\x04isUp\x125\n" +
 	"\bdowntime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bdowntime\x120\n" +
-	"\x06report\x18\x04 \x01(\v2\x18.outstep.v1.ServerReportR\x06report\"\xb9\x06\n" +
+	"\x06report\x18\x04 \x01(\v2\x18.outstep.v1.ServerReportR\x06report\x12\x1f\n" +
+	"\vunheard_ids\x18\x05 \x03(\x04R\n" +
+	"unheardIds\"\xb9\x06\n" +
 	"\fServerReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x19\n" +
@@ -990,6 +1022,7 @@ func file_outstep_v1_cluster_proto_init() {
 	if File_outstep_v1_cluster_proto != nil {
 		return
 	}
+	file_outstep_v1_cluster_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -29,7 +29,9 @@ type StreamHeader struct {
 	From            uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	To              uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// -1 on a stream of reports.
-	Shard         int32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard int32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Makes the message fill a packet. A stream of reports repeats a header with only this field.
+	Padding       []byte `protobuf:"bytes,7,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *StreamHeader) GetShard() int32 {
 	return 0
 }
 
+func (x *StreamHeader) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // NodeReport is what each server tells every other.
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -116,7 +125,9 @@ type NodeReport struct {
 	// A replica of the sender stores a run. Set only while the sender knows of an older cluster.
 	HoldsRun bool `protobuf:"varint,14,opt,name=holds_run,json=holdsRun,proto3" json:"holds_run,omitempty"`
 	// The running nodes outside the map that have told the sender that they hold no data of this cluster. Ascending.
-	OutsiderIds   []uint64 `protobuf:"varint,15,rep,packed,name=outsider_ids,json=outsiderIds,proto3" json:"outsider_ids,omitempty"`
+	OutsiderIds []uint64 `protobuf:"varint,15,rep,packed,name=outsider_ids,json=outsiderIds,proto3" json:"outsider_ids,omitempty"`
+	// Those of heard_node_ids whose map is older than the sender's.
+	StaleNodeIds  []uint64 `protobuf:"varint,16,rep,packed,name=stale_node_ids,json=staleNodeIds,proto3" json:"stale_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +235,13 @@ func (x *NodeReport) GetHoldsRun() bool {
 func (x *NodeReport) GetOutsiderIds() []uint64 {
 	if x != nil {
 		return x.OutsiderIds
+	}
+	return nil
+}
+
+func (x *NodeReport) GetStaleNodeIds() []uint64 {
+	if x != nil {
+		return x.StaleNodeIds
 	}
 	return nil
 }
@@ -394,12 +412,13 @@ var File_outstep_v1_node_proto protoreflect.FileDescriptor
 const file_outstep_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/node.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x16outstep/v1/shard.proto\"\x7f\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x16outstep/v1/shard.proto\"\x99\x01\n" +
 	"\fStreamHeader\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
-	"\x05shard\x18\x05 \x01(\x05R\x05shardJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xa3\x05\n" +
+	"\x05shard\x18\x05 \x01(\x05R\x05shard\x12\x18\n" +
+	"\apadding\x18\a \x01(\fR\apaddingJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xc9\x05\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
 	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +
@@ -414,7 +433,8 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"is_founder\x18\f \x01(\bR\tisFounder\x12=\n" +
 	"\rolder_cluster\x18\r \x01(\v2\x18.outstep.v1.OlderClusterR\folderCluster\x12\x1b\n" +
 	"\tholds_run\x18\x0e \x01(\bR\bholdsRun\x12!\n" +
-	"\foutsider_ids\x18\x0f \x03(\x04R\voutsiderIds\x1aQ\n" +
+	"\foutsider_ids\x18\x0f \x03(\x04R\voutsiderIds\x12$\n" +
+	"\x0estale_node_ids\x18\x10 \x03(\x04R\fstaleNodeIds\x1aQ\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.ShardRouteR\x05value:\x028\x01\x1a<\n" +

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -50,5 +49,5 @@ func TestServerWithFiveReplicasMayListFewerPeers(t *testing.T) {
 		statusCode, _ := server.FetchPath("/healthz")
 		return statusCode != 0 || !server.IsRunning()
 	})
-	require.True(knownbug.ExpectFailure(t), server.IsRunning(), server.ReadLog())
+	require.True(t, server.IsRunning(), server.ReadLog())
 }

@@ -3,6 +3,7 @@
 package knownbugs
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -65,7 +66,7 @@ func TestRunAdvancesWhenTheCoordinatorReceivesOnlySmallPackets(t *testing.T) {
 	hasAdvanced := pollUntil(20*time.Second, hasLastStep.Load)
 	c.HealNetwork()
 	c.runCommand("wait", "town")
-	require.True(knownbug.ExpectFailure(t), hasAdvanced, "step 20 was not called in 20 s of the fault")
+	require.True(t, hasAdvanced, "step 20 was not called in 20 s of the fault")
 }
 
 func TestStatusReportsABrokenLinkBetweenTheFollowers(t *testing.T) {
@@ -73,11 +74,11 @@ func TestStatusReportsABrokenLinkBetweenTheFollowers(t *testing.T) {
 	c := startServers(t, cluster.Config{})
 	leader, followers := c.FindReplicas(0)
 	c.Partition(followers[0], followers[1])
-	time.Sleep(5 * time.Second) // The followers notice the silence.
 	var result commandResult
-	isHealthy := pollUntil(cluster.WaitTimeout, func() bool {
+	c.WaitUntil("the leader's status names the link", func() bool {
 		result = c.tryCommand("cluster", "status", "--servers", leader.GetAddress())
-		return result.exitCode == 0
+		return strings.Contains(result.stdout, fmt.Sprintf("server %d does not hear them", followers[0].ID)) &&
+			strings.Contains(result.stdout, "survive no further failure")
 	})
-	require.False(knownbug.ExpectFailure(t), isHealthy, result.stdout)
+	require.NotZero(t, result.exitCode)
 }

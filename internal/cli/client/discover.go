@@ -57,6 +57,26 @@ func (follower *serverFollower) waitForClusterID(ctx context.Context) uint64 {
 	return follower.directory.GetClusterID()
 }
 
+// discoverAddresses waits for the list of each given address, and returns every address that may be dialed. Unlike
+// getServers, it includes those that have not answered yet.
+func (client *Client) discoverAddresses(ctx context.Context) []string {
+	follower := client.follower
+	if follower == nil {
+		return client.givenServers
+	}
+	lists := fetchFromEach[api.ServerList](ctx, client, client.givenServers, serverListPath)
+	follower.mutex.Lock()
+	defer follower.mutex.Unlock()
+	for index, address := range client.givenServers {
+		if lists[index] != nil {
+			follower.directory.AddList(address, lists[index])
+		} else {
+			follower.directory.RecordFailure(address)
+		}
+	}
+	return follower.listAddresses()
+}
+
 func (follower *serverFollower) listAddresses() []string {
 	return slices.Concat(follower.client.givenServers, follower.directory.ListLearned())
 }

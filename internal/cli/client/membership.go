@@ -23,21 +23,27 @@ func (client *Client) GetClusterHealth(ctx context.Context) (*api.ClusterHealth,
 	if err != nil || first.Status != api.HealthUnavailable {
 		return first, err
 	}
-	return slices.MaxFunc(append(client.fetchHealthViews(ctx), first), func(a, b *api.ClusterHealth) int {
+	views := append(client.fetchHealthViews(ctx, client.getServers()), first)
+	return slices.MaxFunc(views, func(a, b *api.ClusterHealth) int {
 		return cmp.Or(a.ToleratedFailures-b.ToleratedFailures, cmp.Compare(a.MapVersion, b.MapVersion))
 	}), nil
 }
 
-// fetchHealthViews returns the view of every server that answers.
-func (client *Client) fetchHealthViews(ctx context.Context) []*api.ClusterHealth {
-	servers := client.getServers()
-	views := make([]*api.ClusterHealth, len(servers))
+// fetchHealthViews returns the view of each of servers that answers.
+func (client *Client) fetchHealthViews(ctx context.Context, servers []string) []*api.ClusterHealth {
+	views := fetchFromEach[api.ClusterHealth](ctx, client, servers, healthPath)
+	return slices.DeleteFunc(views, func(view *api.ClusterHealth) bool { return view == nil })
+}
+
+// fetchFromEach calls fetchOnce for all servers concurrently.
+func fetchFromEach[Response any](ctx context.Context, client *Client, servers []string, path string) []*Response {
+	responses := make([]*Response, len(servers))
 	var requests sync.WaitGroup
 	for index, server := range servers {
-		requests.Go(func() { views[index] = fetchOnce[api.ClusterHealth](ctx, client, server, healthPath) })
+		requests.Go(func() { responses[index] = fetchOnce[Response](ctx, client, server, path) })
 	}
 	requests.Wait()
-	return slices.DeleteFunc(views, func(view *api.ClusterHealth) bool { return view == nil })
+	return responses
 }
 
 // ChangeMembership returns once the change is saved. Replicas move afterwards.
@@ -73,7 +79,7 @@ func (client *Client) checkExcludedServers(ctx context.Context, lostIDs []uint64
 	for _, server := range view.Servers {
 		states[server.ID] = server.State
 	}
-	for _, other := range client.fetchHealthViews(ctx) {
+	for _, other := range client.fetchHealthViews(ctx, client.discoverAddresses(ctx)) {
 		state := states[other.ServerID]
 		if state == "" || state != api.ServerRemoved && slices.Contains(lostIDs, other.ServerID) {
 			return &api.Error{Code: api.CodeInvalidArgument, Message: fmt.Sprintf(

@@ -48,3 +48,36 @@ func TestRecoverCluster_RefusesToExcludeAServerThatAnswers(t *testing.T) {
 	require.NoError(t, recoverBeside(2))
 	require.EqualValues(t, 1, recoveryCount.Load())
 }
+
+func TestRecoverCluster_AsksALostServerThatHasNotAnsweredThePollYet(t *testing.T) {
+	var addresses []api.ServerAddress
+	for id := uint64(1); id <= 2; id++ {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			var response any = api.Recovery{Shards: []int32{0}}
+			switch path := request.URL.Path; {
+			case path == serverListPath && id == 2:
+				<-request.Context().Done()
+			case path == serverListPath:
+				response = api.ServerList{
+					ServerID: id, ClusterID: 7, Servers: addresses, LoopbackID: transport.GetLoopbackID(),
+				}
+			case path == healthPath:
+				self := api.ServerHealth{ServerAddress: api.ServerAddress{ID: id}, State: api.ServerActive}
+				response = api.ClusterHealth{ServerID: id, Servers: []api.ServerHealth{self}}
+			}
+			writer.Header().Set(api.VersionHeader, api.Version)
+			_ = json.MarshalWrite(writer, response)
+		}))
+		t.Cleanup(server.Close)
+		addresses = append(addresses, api.ServerAddress{ID: id, Address: server.Listener.Addr().String()})
+		server.Start()
+	}
+	if transport.GetLoopbackID() == 0 {
+		t.Skip("loopback addresses are not learned on this system")
+	}
+	client, err := New([]string{addresses[0].Address}, transport.Security{})
+	require.NoError(t, err)
+	client.FollowServers(t.Context())
+	_, err = client.RecoverCluster(t.Context(), []uint64{2}, false)
+	require.ErrorContains(t, err, "server 2 is up")
+}

@@ -45,6 +45,9 @@ func AssessCluster(view *pb.ClusterHealth, table *pb.Routing, scrubs ScrubStates
 		case !server.IsReady:
 			addProblem(health, "server %d is not ready", server.ID)
 		}
+		if unheardIDs := observations[server.ID].GetUnheardIds(); len(unheardIDs) > 0 && server.ID != health.ServerID {
+			addProblem(health, "servers %v are up, but server %d does not hear them", unheardIDs, server.ID)
+		}
 	}
 	for _, problem := range view.GetCapacityProblems() {
 		addProblem(health, "%s", problem)
@@ -133,7 +136,8 @@ func assessServer(listed *pb.Server, observed *pb.ServerHealth, table *pb.Routin
 }
 
 // assessShard never overstates the tolerated failures, since operators rely on them to stop servers. A voter counts
-// only if its server is ready, although the replica that is not ready may be that of another shard.
+// only if its server is ready, although the replica that is not ready may be that of another shard. Of two voters
+// with a broken link only one counts, since they cannot elect each other.
 func assessShard(
 	index int, placement *pb.ShardPlacement, route *pb.ShardRoute, observations map[uint64]*pb.ServerHealth,
 	scrubs ScrubStates,
@@ -144,14 +148,18 @@ func assessShard(
 		IsMoving:   len(placement.GetPreviousNodeIds()) > 0,
 	}
 	assessIntegrity(&shard, observations, scrubs)
-	upCount, readyCount := 0, 0
+	upCount, readyIDs := 0, []uint64(nil)
 	for _, id := range shard.Voters {
 		if observed := observations[id]; observed.GetIsUp() {
 			upCount++
 			// A server is ready whatever the state of a replica that is moving in or out.
 			isReplicaReady := !slices.Contains(observed.GetReport().GetUnreadyShards(), int32(index))
-			if observed.GetReport().GetIsReady() && isReplicaReady && isIntact(shard, id) {
-				readyCount++
+			hasBrokenLink := slices.ContainsFunc(readyIDs, func(otherID uint64) bool {
+				return slices.Contains(observed.UnheardIds, otherID) ||
+					slices.Contains(observations[otherID].UnheardIds, id)
+			})
+			if observed.GetReport().GetIsReady() && isReplicaReady && isIntact(shard, id) && !hasBrokenLink {
+				readyIDs = append(readyIDs, id)
 			}
 		}
 	}
@@ -161,7 +169,7 @@ func assessShard(
 		groupSize = min(groupSize, len(placement.GetPreviousNodeIds()))
 	}
 	if majority := max(groupSize, len(shard.Voters))/2 + 1; shard.Leader != 0 && upCount >= majority {
-		shard.ToleratedFailures = max(readyCount-majority, 0)
+		shard.ToleratedFailures = max(len(readyIDs)-majority, 0)
 	}
 	// After a recovery, a removed server counts toward a majority until it is replaced, but it can never vote.
 	isRemoved := func(id uint64) bool { return observations[id] == nil }

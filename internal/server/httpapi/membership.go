@@ -9,10 +9,13 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/discovery"
+	"outstep/internal/rpc/transport"
 	"outstep/internal/server/health"
 )
 
@@ -65,11 +68,31 @@ func (handler *handler) serveMembershipChange(writer http.ResponseWriter, reques
 		}
 		change.AddedServers = append(change.AddedServers, &pb.Server{Id: server.ID, Address: server.Address})
 	}
-	clusterMap, err := handler.Cluster.ChangeMembership(request.Context(), change)
+	clusterMap, err := handler.forwardMembershipChange(request.Context(), change)
 	if err != nil {
 		return err
 	}
 	return writeJSON(writer, api.MembershipResult{MapVersion: clusterMap.GetVersion()})
+}
+
+// forwardMembershipChange makes change conditional on a request count that was current while its client was still
+// connected, so it cannot override anything that the client sends after giving up.
+func (handler *handler) forwardMembershipChange(
+	ctx context.Context, change *pb.MembershipChange,
+) (*pb.ClusterMap, error) {
+	for {
+		current, err := handler.Cluster.ChangeMembership(ctx, &pb.MembershipChange{}) // a linearizable read
+		if err != nil {
+			return nil, err
+		}
+		if transport.HasClientDisconnected(ctx) {
+			return nil, errClientDisconnected
+		}
+		change.ExpectedRequestCount = new(current.GetRequestCount())
+		if next, err := handler.Cluster.ChangeMembership(ctx, change); status.Code(err) != codes.Aborted {
+			return next, err
+		}
+	}
 }
 
 func (handler *handler) checkNewAddress(server api.ServerAddress) error {
@@ -93,6 +116,9 @@ func (handler *handler) serveRecovery(writer http.ResponseWriter, request *http.
 	}
 	if body.DryRun == nil || len(body.LostIDs) == 0 {
 		return newError(api.CodeInvalidArgument, "the body must have dry_run, and at least one id in lost")
+	}
+	if transport.HasClientDisconnected(request.Context()) {
+		return errClientDisconnected
 	}
 	response, err := handler.Cluster.RecoverCluster(request.Context(),
 		&pb.RecoveryRequest{LostIds: body.LostIDs, DryRun: *body.DryRun})

@@ -8,7 +8,7 @@ import (
 )
 
 // checkVersion refuses the outstep command of another release, which would build forks, inputs and verdicts without
-// the settings that it does not know.
+// the settings that it does not know, and recover a cluster without asking the servers that it removes.
 func checkVersion(request *http.Request) error {
 	version := request.Header.Get(api.VersionHeader)
 	if version == api.Version || version == "" && !isUnversionedCommand(request) {
@@ -21,6 +21,7 @@ func checkVersion(request *http.Request) error {
 // a run has an empty uid, which no status ever has, and their headers are not the defaults of net/http.
 func isUnversionedCommand(request *http.Request) bool {
 	query, header := request.URL.Query(), request.Header
-	return query.Has("uid") && query.Get("uid") == "" && strings.HasPrefix(request.UserAgent(), "Go-http-client/") &&
+	isAffected := query.Has("uid") && query.Get("uid") == "" || request.URL.Path == "/v1/cluster/recover"
+	return isAffected && strings.HasPrefix(request.UserAgent(), "Go-http-client/") &&
 		(header.Get("Prefer") == "processing" || header.Get("Accept-Encoding") == "")
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -18,6 +19,9 @@ const (
 	maxServerCount  = 1024
 	maxAddressBytes = 300
 )
+
+// ErrConflict refuses a change whose ExpectedRequestCount is outdated.
+var ErrConflict = errors.New("another membership change was saved first")
 
 // ProposeMap returns the next map for the leader of shard 0 to commit, or nil if there is nothing to change. stored is
 // the map in its state machine. The driver proposes one map at a time, and passes each committed one to AdoptMap.
@@ -44,6 +48,12 @@ func (c *Core) ProposeMap(
 }
 
 func applyChange(next *pb.ClusterMap, change *pb.MembershipChange) error {
+	if change.ExpectedRequestCount != nil {
+		if *change.ExpectedRequestCount != next.RequestCount {
+			return ErrConflict
+		}
+		next.RequestCount++
+	}
 	for _, added := range change.AddedServers {
 		if err := addServer(next, added.Id, added.Address); err != nil {
 			return err

@@ -95,3 +95,11 @@ func TestCore_RecoverCluster_AssignsNoReplicaToAServerWhoseRemovalWasProposed(t 
 		require.Equal(t, hasExchangedReports, isRemovalProposed)
 	}
 }
+
+func TestAnAbandonedChangeCannotFollowALaterRequestThatChangedNothing(t *testing.T) {
+	c := startCluster(t, 4, 1, 3)
+	abandoned, later := &pb.MembershipChange{DecommissionedIds: []uint64{4}}, makeAddition(4)
+	abandoned.ExpectedRequestCount, later.ExpectedRequestCount = new(uint64(0)), new(uint64(0))
+	require.NoError(t, c.commitMap(later))
+	require.ErrorIs(t, c.commitMap(abandoned), ErrConflict)
+}

@@ -156,6 +156,7 @@ func (c *testCluster) updateNode(id uint64, ids []uint64) {
 	}
 	input := node.input
 	input.Elapsed, input.Replicas = UpdateInterval, map[int]Replica{}
+	maps.Copy(input.Replicas, node.input.Replicas)
 	for shard, group := range c.groups {
 		if status := group.getStatus(id); node.record.GetMap() != nil && slices.Contains(status.Members, id) {
 			input.Replicas[shard] = Replica{Status: status, SizeBytes: 10 << 30}

@@ -128,7 +128,7 @@ func (c *Core) wasFoundingRepeated(peerID uint64, peerMap *pb.ClusterMap) bool {
 func (c *Core) HandleRemovalNotice(senderID uint64, report *pb.NodeReport) {
 	if c.isFromOtherCluster(report) {
 		c.recordOlderCluster(senderID, report)
-	} else {
+	} else if !c.isFromCopy(senderID, report) {
 		c.AdoptMap(report.GetMap())
 	}
 }

@@ -114,10 +114,11 @@ func checkLayout(clusterMap *pb.ClusterMap, nodeID uint64, layout *pb.ClusterLay
 }
 
 // tryFoundCluster creates the first map once every initial peer reports that it has none either. Only the lowest
-// node id does, so there is one such map.
+// node id does, so there is one such map. Fewer peers than replicas can only join an existing cluster.
 func (c *Core) tryFoundCluster() {
 	if c.clusterMap != nil || c.config.NodeID != c.layout.NodeIds[0] || c.uptime < c.config.FoundingDelay ||
-		c.config.LeftClusterID != 0 || c.config.HasReplicas || len(c.listEarlierServerIDs()) > 0 {
+		c.config.LeftClusterID != 0 || c.config.HasReplicas || len(c.listEarlierServerIDs()) > 0 ||
+		c.config.ReplicaCount > len(c.layout.NodeIds) {
 		return
 	}
 	for _, id := range c.layout.NodeIds {

@@ -109,3 +109,13 @@ func TestCore_ACopiedClusterDoesNotPublishTheAddressesOfItsOriginal(t *testing.T
 	c.advanceTime(time.Second)
 	require.Equal(t, "copy:2", c.nodes[1].state.Routing.Servers[1].Address)
 }
+
+func TestFewerPeersThanReplicasJoinAClusterButCreateNone(t *testing.T) {
+	require.Nil(t, startCluster(t, 3, 1, 5).nodes[1].core.GetMap())
+
+	c := startCluster(t, 5, 1, 5)
+	c.config.Addresses = listAddresses(1, 2)
+	c.addNodes(6)
+	c.advanceTime(ReportTimeout)
+	require.True(t, IsMember(c.nodes[6].core.GetMap(), 6))
+}

@@ -10,15 +10,6 @@ import (
 	"outstep/test/fixtures/knownbug"
 )
 
-func TestPlanner_RemovesAServerDespiteABrokenLinkToAnother(t *testing.T) {
-	c := startCluster(t, 5, 1, 3)
-	c.isCut = func(from, to uint64) bool { return min(from, to) == 1 && max(from, to) == 5 }
-	c.advanceTime(5 * time.Second)
-	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{4}}))
-	c.advanceTime(5 * time.Minute)
-	require.Equal(knownbug.ExpectFailure(t), pb.ServerState_SERVER_STATE_REMOVED, findServer(c.stored, 4).GetState())
-}
-
 func TestCore_RecoverCluster_KeepsADecommissionThatTheSurvivorsMissed(t *testing.T) {
 	c := startCluster(t, 5, 1, 3)
 	c.stopNodes(3, 4, 5)

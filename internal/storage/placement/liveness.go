@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -88,7 +89,20 @@ func (c *Core) GetHealth() *pb.ClusterHealth {
 		if !entry.IsUp {
 			entry.Downtime = durationpb.New(c.liveness[server.Id].downtime)
 		}
+		entry.UnheardIds = c.listUnheardIDs(server.Id)
 		health.Servers = append(health.Servers, entry)
 	}
 	return health
+}
+
+// listUnheardIDs returns pb.ServerHealth.UnheardIds.
+func (c *Core) listUnheardIDs(id uint64) (nodeIDs []uint64) {
+	report := c.reports[id]
+	for _, other := range listMembers(c.clusterMap) {
+		if report != nil && other.Id != id && !slices.Contains(report.HeardNodeIds, other.Id) &&
+			min(c.liveness[id].uptime, c.liveness[other.Id].uptime) >= ReportTimeout {
+			nodeIDs = append(nodeIDs, other.Id)
+		}
+	}
+	return nodeIDs
 }

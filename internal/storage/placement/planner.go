@@ -67,8 +67,8 @@ func (p *planner) updateServers() {
 			}
 			server.ReportedAddress, server.Zone = report.Address, report.Zone
 		}
-		// A server cannot delete its replicas from a hung disk.
-		isDeletingReplicas := len(report.GetReplicaBytes()) > 0 && !report.GetIsDiskHung()
+		// A server cannot delete its replicas from a hung disk, or if it cannot hear of their removal.
+		isDeletingReplicas := len(report.GetReplicaBytes()) > 0 && p.core.isUp(server.Id)
 		if p.core.isRemovalFinal(server.Id) && !isDeletingReplicas && !p.mayNeedServer(server.Id) {
 			server.State = pb.ServerState_SERVER_STATE_REMOVED
 		}

@@ -224,3 +224,21 @@ func TestPlanner_KeepsZonesApartWherePossible(t *testing.T) {
 	c.advanceTime(time.Minute)
 	requireZoneCount(3)
 }
+
+func TestPlanner_RemovesAServerDespiteABrokenLinkToAnother(t *testing.T) {
+	c := startCluster(t, 5, 1, 3)
+	c.isCut = func(from, to uint64) bool { return min(from, to) == 1 && max(from, to) == 5 }
+	c.advanceTime(5 * time.Second)
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{4}}))
+	c.advanceTime(5 * time.Minute)
+	require.Equal(t, pb.ServerState_SERVER_STATE_REMOVED, findServer(c.stored, 4).GetState())
+}
+
+func TestPlanner_RemovesAServerThatReceivesNothing(t *testing.T) {
+	c := startCluster(t, 4, 1, 3)
+	c.nodes[3].input.Replicas = map[int]Replica{0: {}}
+	c.isCut = func(_, to uint64) bool { return to == 3 }
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{3}}))
+	c.advanceTime(time.Minute)
+	require.True(t, isRemoved(findServer(c.stored, 3)))
+}

@@ -34,6 +34,8 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 		server.State = pb.ServerState_SERVER_STATE_REMOVED
 		if c.mayBelongToOriginal(id) {
 			server.ReportedAddress = "" // It gets no removal notice.
+		} else if c.isRelocated() {
+			server.Address = c.config.Addresses[id] // Servers that are added later have no such entry in --peers.
 		}
 	}
 	b := newBalancer(next)
@@ -75,7 +77,8 @@ func (c *Core) checkLostServers(lostIDs []uint64) error {
 		case isLost && (c.isUp(server.Id) || c.reports[server.Id] != nil):
 			return fmt.Errorf("node %d is up, so it is not lost", server.Id)
 		case !isLost && !c.isUp(server.Id):
-			return fmt.Errorf("node %d is down; start it, or name it as lost too", server.Id)
+			return fmt.Errorf("node %d is down; start it, or name it as lost too if its disk is gone or it was removed",
+				server.Id)
 		}
 	}
 	for _, id := range c.ListUnmappedIDs() {
@@ -102,10 +105,21 @@ func isDrained(clusterMap *pb.ClusterMap, id uint64) bool {
 // survivor has this map, the recovery loses the removal like any other entry that only the lost servers held.
 func (c *Core) isRemovalFinal(id uint64) bool {
 	mayHaveOlderMap := func(server *pb.Server) bool {
-		hasMap := server.Id == c.config.NodeID || CompareMaps(c.reports[server.Id].GetMap(), c.clusterMap) >= 0
-		return !hasMap && (c.isUp(server.Id) || c.liveness[server.Id].downtime < ReportTimeout)
+		return !c.hasCurrentMap(server.Id) && (c.isUp(server.Id) || c.liveness[server.Id].downtime < ReportTimeout)
 	}
 	return isDrained(c.clusterMap, id) && !slices.ContainsFunc(listMembers(c.clusterMap), mayHaveOlderMap)
+}
+
+// hasCurrentMap reports whether the server is known to have this one's map, from its own report or a third server's.
+func (c *Core) hasCurrentMap(id uint64) bool {
+	for senderID, report := range c.reports {
+		hasSendersMap := senderID == id || slices.Contains(report.HeardNodeIds, id) &&
+			!slices.Contains(report.StaleNodeIds, id)
+		if hasSendersMap && CompareMaps(report.Map, c.clusterMap) >= 0 {
+			return true
+		}
+	}
+	return id == c.config.NodeID
 }
 
 func listLostNodes(clusterMap *pb.ClusterMap, shard *pb.ShardPlacement) []uint64 {

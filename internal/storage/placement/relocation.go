@@ -1,5 +1,7 @@
 package placement
 
+import "outstep/internal/pb"
+
 // Copies of a cluster's data directories have its id and its map. Their servers must not contact the original's, which
 // would take their reports and their recoveries for its own.
 
@@ -22,4 +24,10 @@ func (c *Core) isRelocated() bool {
 // mayBelongToOriginal reports whether nothing but a possibly copied map links this server to the node.
 func (c *Core) mayBelongToOriginal(id uint64) bool {
 	return c.config.Addresses[id] == "" && c.reports[id] == nil && c.isRelocated()
+}
+
+// isFromCopy reports whether this server also hears the sender's node id from another address.
+func (c *Core) isFromCopy(senderID uint64, report *pb.NodeReport) bool {
+	heard := c.getServerReport(senderID)
+	return heard != nil && heard.Address != report.GetServer().GetAddress()
 }

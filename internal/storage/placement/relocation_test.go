@@ -3,6 +3,7 @@ package placement
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
@@ -34,4 +35,22 @@ func TestAMovedServerContactsTheMembersThatItsPeersOmit(t *testing.T) {
 	c.nodes[1].config.Addresses[1] = "moved:7000"
 	c.startNodes(1)
 	require.Contains(t, c.nodes[1].state.Addresses, uint64(4))
+}
+
+func TestARecoveredCopyKeepsNoAddressOfALostServerThatItsPeersName(t *testing.T) {
+	c := startCluster(t, 3, 1, 3)
+	original := c.nodes[3].core
+	addresses := map[uint64]string{1: "copy-1:7000", 2: "copy-2:7000", 3: "copy-3:7000"}
+	c.stopNodes(1, 2, 3)
+	c.nodes[1].config.Addresses, c.nodes[2].config.Addresses = addresses, addresses
+	c.groups[0].voters = []uint64{3} // Copies do not vote.
+	c.startNodes(1, 2)
+	c.advanceTime(stableUptime)
+	_, err := c.nodes[1].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{3}})
+	require.NoError(t, err)
+	c.advanceTime(UpdateInterval)
+	assert.Equal(t, addresses[3], findServer(c.nodes[1].core.GetMap(), 3).Address)
+
+	original.HandleRemovalNotice(1, c.nodes[1].state.Report)
+	require.NoError(t, original.Update(Input{}).Err)
 }

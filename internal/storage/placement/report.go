@@ -54,6 +54,9 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 	for _, id := range slices.Sorted(maps.Keys(c.reports)) {
 		if report := c.reports[id]; id != c.config.NodeID {
 			own.HeardNodeIds = append(own.HeardNodeIds, id)
+			if CompareMaps(report.Map, c.clusterMap) < 0 {
+				own.StaleNodeIds = append(own.StaleNodeIds, id)
+			}
 			bootstrapped = append(bootstrapped, report.BootstrappedShards...)
 			mergeRoutes(own, report)
 		}

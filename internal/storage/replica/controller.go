@@ -67,6 +67,8 @@ func (c *controller[M]) commitMap(ctx context.Context, change *pb.MembershipChan
 		current = core.GetMap()
 	})
 	switch {
+	case errors.Is(err, placement.ErrConflict):
+		return nil, status.Error(codes.Aborted, err.Error())
 	case err != nil:
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	case next == nil:

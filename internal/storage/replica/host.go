@@ -105,7 +105,7 @@ func (config Config[M]) validate() error {
 	case config.ShardCount < 1 || config.ShardCount > MaxShardCount:
 		return fmt.Errorf("the shard count must be from 1 to %d, got %d", MaxShardCount, config.ShardCount)
 	}
-	return placement.CheckReplicaCount(config.ReplicaCount, len(config.Addresses))
+	return placement.CheckReplicaCount(config.ReplicaCount, placement.MaxReplicaCount)
 }
 
 // Host runs the replicas that are placed on one server.

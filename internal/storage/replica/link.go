@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -33,7 +35,15 @@ const (
 	refusalDelay = 2 * time.Second
 	// refusalLifetime is how long a refusal counts.
 	refusalLifetime = 2 * refusalDelay
+	// paddingInterval separates the reports that carry packetPadding.
+	paddingInterval = 2 * time.Second
+	// tlsLogInterval separates the log messages about one peer's failed TLS handshakes.
+	tlsLogInterval = time.Minute
 )
+
+// packetPadding fills a jumbo frame. It opens every stream, and recurs on the socket that carries the heartbeats. So a
+// path that drops full-size packets counts as broken, instead of sustaining a leader that can receive no record.
+var packetPadding = make([]byte, 9216)
 
 var errRefusedByMajority = errors.New("a majority of the cluster refuses this server")
 
@@ -106,14 +116,21 @@ func (l *peerLinks) maintainStream(
 		}()
 		header := &pb.StreamHeader{
 			ProtocolVersion: streamHeaderVersion, From: l.nodeID, To: peerID, Shard: int32(shard),
+			Padding: packetPadding,
 		}
 		if stream.Send(&pb.DeliverRequest{Header: header}) == nil {
 			_ = source(ctx, stream.Send) // A failed send ends the stream, whose status has the cause.
 		}
 		return <-result
 	}
+	tlsLog := rate.Sometimes{Interval: tlsLogInterval}
 	for backoff := routing.NewBackoff(minReconnectDelay, maxReconnectDelay); ctx.Err() == nil; backoff.Wait(ctx) {
-		if err := l.handleFailure(ctx, peerID, status.Convert(runStream())); err != nil {
+		failure := status.Convert(runStream())
+		// gRPC keeps only the text of a connection's error.
+		if shard == reportShard && strings.Contains(failure.Message(), "tls: ") {
+			tlsLog.Do(func() { slog.Error("TLS to a peer fails", "peer", peerID, "error", failure.Message()) })
+		}
+		if err := l.handleFailure(ctx, peerID, failure); err != nil {
 			return err
 		}
 	}

@@ -96,6 +96,11 @@ func logJoinWait(state *placement.State) {
 			"servers", state.EarlierServerIDs)
 		return
 	}
+	if layout := state.Report.Layout; int(layout.ReplicaCount) > len(layout.NodeIds) {
+		slog.Warn("the data directory is empty; waiting for a cluster to accept this server. To create a cluster, "+
+			"--peers must list at least --replicas servers", "replicas", layout.ReplicaCount, "peers", layout.NodeIds)
+		return
+	}
 	slog.Warn("the data directory is empty; waiting for a cluster to accept this server, "+
 		"or for every server in --peers to create one", "connected_peers", state.Report.HeardNodeIds)
 }
@@ -190,9 +195,13 @@ func (r *reporter[M]) updateSenders(ctx context.Context, senders goroutineSet[ui
 }
 
 func (r *reporter[M]) sendReports(ctx context.Context, send sendFunc) error {
-	for ctx.Err() == nil {
+	for paddedAt := time.Now(); ctx.Err() == nil; {
 		report, replaced := r.outgoing.load()
-		if err := send(&pb.DeliverRequest{Report: report}); err != nil {
+		request := &pb.DeliverRequest{Report: report}
+		if time.Since(paddedAt) >= paddingInterval {
+			request.Header, paddedAt = &pb.StreamHeader{Padding: packetPadding}, time.Now()
+		}
+		if err := send(request); err != nil {
 			return err
 		}
 		awaitUpdateInterval(ctx, replaced)
