@@ -27,7 +27,8 @@ The race detector crashed in that bubble, so the tests of hosts in virtual time 
 
 **A ninth.** `TestHost_RestoredReplicasContinueAfterTheirShardHasMoved` stopped three nodes in turn with a healing delay of 500 ms. If
 the first took longer to stop, the others correctly healed its replica onto the fourth. 239 runs under load did not show that, but a delay
-of 2 s after the first stop did in 5 of 5. Healing is now off before the fourth node starts.
+of 2 s after the first stop did in 5 of 5. Healing is now off before the fourth node starts. On a starved machine, the moves of two
+neighboring tests also exceeded their timeout, so that file's long tests now run in virtual time.
 
 **Remaining.** The tests of `internal/worker` and `internal/rpc/routing` use real leases of 2 s and real probe timeouts, and can fail
 on a machine that starves them for that long.

@@ -20,6 +20,7 @@ func (c *testCluster) writeUntilTruncated() {
 	for _, node := range c.nodes {
 		for node.host != nil {
 			c.write(0, 200)
+			time.Sleep(time.Millisecond) // Truncation needs a tick, also in virtual time.
 			if node.host.GetGroup(0).log.GetContents().State.TruncatedIndex > 0 {
 				break
 			}

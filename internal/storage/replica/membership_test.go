@@ -65,8 +65,11 @@ func (c *testCluster) writeUntilPlacedOn(ids ...uint64) {
 
 func TestHost_HealsAfterEachOfThreeLosses(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	c := createCluster(t, 6, 2)
+	runInVirtualTime(t, checkThreeHealings)
+}
+
+func checkThreeHealings(t *testing.T) {
+	c := createInMemoryCluster(t, 6, 2)
 	for _, node := range c.nodes {
 		node.config.HealingDelay = 500 * time.Millisecond
 	}
@@ -82,8 +85,11 @@ func TestHost_HealsAfterEachOfThreeLosses(t *testing.T) {
 
 func TestHost_GrowsAndRetiresItsFirstServers(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	c := startCluster(t, 3, 2)
+	runInVirtualTime(t, checkGrowthAndRetirement)
+}
+
+func checkGrowthAndRetirement(t *testing.T) {
+	c := startInMemoryCluster(t, 3, 2)
 	c.writeUntilTruncated()
 	c.addNodes(4, 5, 6)
 	retired := c.nodes[1].host
@@ -110,10 +116,7 @@ func TestHost_NewServersWithDifferentPeersDoNotStopEachOther(t *testing.T) {
 }
 
 func checkNewServersWithDifferentPeers(t *testing.T) {
-	c := createCluster(t, 3, 1)
-	c.isInMemory = true
-	c.startAll()
-	c.requireConverged()
+	c := startInMemoryCluster(t, 3, 1)
 	c.addNodes(4, 5, 6)
 	c.stopAll()
 	c.wipe(4, 5)
@@ -127,8 +130,11 @@ func checkNewServersWithDifferentPeers(t *testing.T) {
 
 func TestHost_RestoredReplicasContinueAfterTheirShardHasMoved(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	c := createCluster(t, 4, 1)
+	runInVirtualTime(t, checkRestoreAfterMove)
+}
+
+func checkRestoreAfterMove(t *testing.T) {
+	c := createInMemoryCluster(t, 4, 1)
 	c.startAll()
 	c.write(0, 10)
 	c.requireConverged()
@@ -160,8 +166,11 @@ func TestHost_RestoredReplicasContinueAfterTheirShardHasMoved(t *testing.T) {
 
 func TestHost_RecoversFromALostMajorityOnlyOnRequest(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	c := startCluster(t, 5, 2)
+	runInVirtualTime(t, checkRecoveryOnRequest)
+}
+
+func checkRecoveryOnRequest(t *testing.T) {
+	c := startInMemoryCluster(t, 5, 2)
 	c.write(0, 20)
 	c.requireConverged()
 	c.stop(1, 2)
@@ -179,8 +188,11 @@ func TestHost_RecoversFromALostMajorityOnlyOnRequest(t *testing.T) {
 
 func TestHost_RecoversFromASingleSurvivor(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	c := startCluster(t, 3, 1)
+	runInVirtualTime(t, checkRecoveryFromOneSurvivor)
+}
+
+func checkRecoveryFromOneSurvivor(t *testing.T) {
+	c := startInMemoryCluster(t, 3, 1)
 	c.write(0, 20)
 	c.requireConverged()
 	c.stop(1, 3)
@@ -218,8 +230,11 @@ func TestHost_MisconfiguredNewServersCannotStopTheCluster(t *testing.T) {
 
 func TestHost_ANewServerThatKnowsOnlyOtherNewServersWaitsToBeAdded(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	c := startCluster(t, 3, 1)
+	runInVirtualTime(t, checkWaitForAddition)
+}
+
+func checkWaitForAddition(t *testing.T) {
+	c := startInMemoryCluster(t, 3, 1)
 	change := &pb.MembershipChange{}
 	for id, peerIDs := range map[uint64][]uint64{4: {1, 2, 4}, 5: {1, 2, 5}, 6: {4, 5, 6}} {
 		c.createNode(id, peerIDs...)
