@@ -32,7 +32,7 @@ var plantedStorageBugs = []scriptedBug{
 		".", "TestHungDisk_MoveCompletesWithoutAnyServerFromAnyStage",
 	},
 	{
-		"removal that waits for a hung disk", "placement/planner.go", " && !report.GetIsDiskHung()", "",
+		"removal that waits for a hung disk", "placement/planner.go", " && p.core.isUp(server.Id)", "",
 		".", "TestHungDisk_LearnerLeavesAHungCheckpointSource",
 	},
 	{

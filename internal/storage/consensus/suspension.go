@@ -1,6 +1,10 @@
 package consensus
 
-import "outstep/internal/pb"
+import (
+	"time"
+
+	"outstep/internal/pb"
+)
 
 // A replica whose disk hangs would keep its role forever, because heartbeats need no disk. So it is suspended: it stops
 // Raft and refuses reads, and its peers no longer count it as live. To Raft that is a crash, which needs no write and
@@ -46,7 +50,13 @@ func (c *Core) updateSuspension() {
 
 func (c *Core) isHealthyPeer(voter *pb.ShardMember) bool {
 	peer := c.sessions.findByRaftID(voter.RaftId)
-	return c.sessions.isLive(peer) && !peer.status.IsDiskHung
+	return c.sessions.isLive(peer) && !peer.status.IsDiskHung && (c.self.isSuspended || !c.mayShareHang(peer))
+}
+
+// mayShareHang reports whether the peer's disk seems to have stopped with this one, which it detects a moment later.
+func (c *Core) mayShareHang(peer *peer) bool {
+	const minSharedDelay = 200 * time.Millisecond
+	return peer.getStorageDelay() >= max(minSharedDelay, c.handover.storageDelay/2)
 }
 
 // cancelBlockedFetch ends a transfer from or to a suspended replica. Its connection works, so it would not fail.
