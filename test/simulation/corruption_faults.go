@@ -20,6 +20,8 @@ var corruptionFaults = []fault{
 	{"damaged record store", (*Simulation).damageStore},
 	{"damaged end of a log", (*Simulation).damageOneLog},
 	{"damaged ends of all logs", (*Simulation).damageAllLogs},
+	{"restored files of a shard", (*Simulation).restoreShardFiles},
+	{"rollback among other faults", (*Simulation).rollBackAmongFaults},
 }
 
 // lossMarker is a file in the directory of a record store that is beyond repair.
@@ -71,5 +73,5 @@ func (s *Simulation) hasLostData(server *server, shard int) (hasLost bool) {
 		hasLost = isDamaged(log) || hasLossMarker(server.disk.shards[shard], getStatePath(log.GetState().StateNumber))
 	})
 	r := server.getReplica(shard)
-	return hasLost || r != nil && r.machine.isHalted
+	return hasLost || r != nil && r.machine.isHalted || s.isRolledBack(server, shard)
 }

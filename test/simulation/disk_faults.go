@@ -2,10 +2,15 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/placement"
+	"outstep/internal/storage/raftlog"
 )
 
 // areOthersIntact reports whether both other servers of a fixed cluster have durably recovered from any loss of data.
@@ -84,6 +89,73 @@ func (s *Simulation) rollBackSilently(target *server) bool {
 	}
 	s.heal()
 	s.earliestFaultTime = s.now + 5*time.Second
+	return true
+}
+
+// rollBackAmongFaults is rollBackSilently without its protection. It draws a snapshot that every other replica can
+// detect, so none of them may form a quorum with it, whichever are down or cut off.
+func (s *Simulation) rollBackAmongFaults(target *server) bool {
+	images := slices.DeleteFunc(slices.Clone(s.backups[target.id]), func(image disk) bool {
+		return !s.isKnownToBeOld(target, image)
+	})
+	if !s.replaceDisk(target, images) {
+		return false
+	}
+	target.disk.rolledBackRaftIDs = make([]uint64, s.shardCount)
+	for shard := range s.shardCount {
+		target.disk.rolledBackRaftIDs[shard] = s.readLog(target, shard).State.RaftId
+	}
+	return drawElement(s, []func(*server) bool{s.crashOne, s.crashAll, s.partition})(drawElement(s, s.servers))
+}
+
+// isKnownToBeOld reports whether all other replicas have a durable watermark beyond the logs in image.
+func (s *Simulation) isKnownToBeOld(target *server, image disk) bool {
+	stopped := &server{disk: image.copySynced()}
+	for shard := range s.shardCount {
+		old := s.readLog(stopped, shard).State
+		isLater := func(known *pb.PeerWatermark) bool {
+			return known.RaftId == old.RaftId && known.Sequence > old.Sequence
+		}
+		for _, server := range s.listOtherServers(target) {
+			other := s.readLog(server, shard).State
+			if old.RaftId != 0 && other.RaftId != 0 && !slices.ContainsFunc(other.Watermarks, isLater) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isRolledBack reports whether a replica has yet to learn of rollBackAmongFaults.
+func (s *Simulation) isRolledBack(server *server, shard int) bool {
+	raftIDs := server.disk.rolledBackRaftIDs
+	return raftIDs != nil && raftIDs[shard] != 0 && raftIDs[shard] == s.readLog(server, shard).State.RaftId
+}
+
+// restoreShardFiles returns the log of one replica, its record stores or both to an older copy, and leaves the rest of
+// the directory alone.
+func (s *Simulation) restoreShardFiles(target *server) bool {
+	shard := s.random.IntN(s.shardCount)
+	if len(s.backups[target.id]) == 0 || target.getReplica(shard) == nil || !s.haveIntactVoters(hasQuorum, target) {
+		return false
+	}
+	source := drawElement(s, s.backups[target.id]).shards[shard]
+	if source == nil {
+		return false
+	}
+	drawElement(s, []func(*server) bool{s.crashOne, s.crashAll})(target)
+	fs, prefix := target.disk.shards[shard], drawElement(s, []string{"", "log", "state-"})
+	isRestored := func(name string) bool { return strings.HasPrefix(name, prefix) }
+	check(datadir.RemoveMatching(fs, "/", isRestored))
+	for _, name := range must(source.List("/")) {
+		if isRestored(name) {
+			must(vfs.Clone(source, fs, "/"+name, "/"+name, vfs.CloneSync))
+		}
+	}
+	check(datadir.SyncDirectory(fs, "/"))
+	if isRestored("log") { // Files in memory lack the metadata by which the END file reveals that.
+		s.visitLog(target, shard, func(log *raftlog.Log) { check(log.RetireRaftID()) })
+	}
 	return true
 }
 
