@@ -126,7 +126,12 @@ func isSync(op errorfs.Op) bool {
 
 // startClusterWithFault applies inject to the file operations of the node whose id is stored in faultyID.
 func startClusterWithFault(t testing.TB, inject errorfs.InjectorFunc) (c *testCluster, faultyID *atomic.Uint64) {
-	c, faultyID = createCluster(t, 3, 1), new(atomic.Uint64)
+	c = createCluster(t, 3, 1)
+	return c, c.startWithFault(inject)
+}
+
+func (c *testCluster) startWithFault(inject errorfs.InjectorFunc) (faultyID *atomic.Uint64) {
+	faultyID = new(atomic.Uint64)
 	for id, node := range c.nodes {
 		node.config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if faultyID.Load() != id {
@@ -137,7 +142,7 @@ func startClusterWithFault(t testing.TB, inject errorfs.InjectorFunc) (c *testCl
 	}
 	c.startAll()
 	c.requireConverged()
-	return c, faultyID
+	return faultyID
 }
 
 func TestHost_DiskFailureStopsReplicaWithoutAcknowledgment(t *testing.T) {

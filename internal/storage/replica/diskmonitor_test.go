@@ -79,6 +79,26 @@ func TestHost_LeaderIsSuspendedIfAnyFileOperationHangs(t *testing.T) {
 	}
 }
 
+func TestHost_StopsAlthoughItsDiskHangs(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		hang, endHang := context.WithCancel(t.Context())
+		c := createCluster(t, 3, 1)
+		c.isInMemory = true
+		faultyID := c.startWithFault(func(op errorfs.Op) error {
+			if strings.HasSuffix(op.Path, "PROBE") {
+				<-hang.Done()
+			}
+			return nil
+		})
+		defer time.Sleep(time.Second) // The abandoned goroutines close the files.
+		defer endHang()
+		faultyID.Store(1)
+		c.waitUntil("the disk hangs", func() bool { return !c.nodes[1].host.IsReady() })
+		c.nodes[1].cancel()
+		require.ErrorContains(t, c.waitForExit(1), "the disk has not responded")
+	})
+}
+
 // writeAndReadTable uses fs as a state machine does in a flush, a checkpoint and a read.
 func writeAndReadTable(fs vfs.FS, directory string) error {
 	path := fs.PathJoin(directory, "1.table")

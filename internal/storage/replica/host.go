@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"outstep/internal/contexts"
 	"outstep/internal/filelimit"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -34,6 +35,8 @@ const (
 	handoverTimeout = 2 * time.Second
 	// failureStopTimeout bounds the wait for goroutines that a failed disk may have blocked.
 	failureStopTimeout = 200 * time.Millisecond
+	// hungStopTimeout is the age of a file operation at which a stopping server no longer waits for its disk.
+	hungStopTimeout = 10 * time.Second
 )
 
 var (
@@ -240,7 +243,12 @@ func (h *Host[M]) Run(ctx context.Context) error {
 			}
 		})
 	}
-	goroutines.Go(func() { h.diskMonitor.runClock(ctx, h.reporter.isStale) })
+	var monitors sync.WaitGroup
+	defer monitors.Wait()
+	monitorCtx, stopMonitors := context.WithCancel(context.Background())
+	defer stopMonitors()
+	monitors.Go(func() { h.diskMonitor.runClock(monitorCtx, h.reporter.isStale) })
+	monitors.Go(func() { h.failHungStop(monitorCtx, ctx) })
 	goroutines.Go(func() { h.diskMonitor.runProbes(ctx, h.directory.WriteProbe) })
 	closed := make(chan error, 1)
 	go func() {
@@ -254,6 +262,16 @@ func (h *Host[M]) Run(ctx context.Context) error {
 		}
 	}()
 	return h.awaitResult(closed)
+}
+
+// failHungStop fails the server if its disk hangs after runCtx has ended. That loses nothing, like a crash.
+func (h *Host[M]) failHungStop(ctx, runCtx context.Context) {
+	for contexts.Sleep(ctx, placement.DiskProbeInterval) {
+		if runCtx.Err() != nil && h.diskMonitor.getDelays().Pending >= hungStopTimeout {
+			h.Fail(fmt.Errorf("the disk has not responded for %v, so the server exits without closing its files",
+				hungStopTimeout))
+		}
+	}
 }
 
 // Fail stops every replica and makes Run return err, unless an error came before.
