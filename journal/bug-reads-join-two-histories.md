@@ -11,11 +11,12 @@
 | The pages of `/undelivered` were not compared. | The route compares the history again at its end. |
 | `allow_unsaved` left the generation out of the header. | The header always has it. |
 | A backup compared only generations, but a shard can also save steps again after a reopening. | A reopening below the backup's last step fails it, unless the run was stopped and saved nothing. |
-| A shard without a leader was left out of the comparison. | A server that has seen an inconsistency omits no shard until all agree. |
+| A shard without a leader was left out of the comparison. | No shard is omitted once the server has seen an inconsistency, or the coordinator has paused the run for one. |
 
 A stream without any batch no longer counts as one of another history.
 
-**Still open.** A server that has not seen the inconsistency, or has restarted since, serves the remaining shards' records. It cannot tell that case from
+**Still open.** Until the coordinator has compared the shards, which it never does for a canceled run, a server that has not seen the
+inconsistency serves the remaining shards' records (`TestMixedHistoriesStayUnreadableWhileAShardIsDown`). It cannot tell that case from
 a plain outage, in which those reads must work. Scans do not compare reopenings, so they miss a rollback of only steps that the coordinator had not seen.
 Comparing them would fail exports of the latest step at ordinary elections.
 

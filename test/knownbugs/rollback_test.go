@@ -105,23 +105,39 @@ func TestScansOfTwoHistoriesHaveDifferentHistoryIDs(t *testing.T) {
 func TestMixedHistoriesStayUnreadableWhileAShardIsDown(t *testing.T) {
 	longtest.SkipIfShort(t)
 	const path = "/v1/runs/town/agents/a0/steps/5"
-	c := startServers(t, cluster.Config{ServerCount: 6, ShardCount: 2})
-	c.computeTwoHistories(func() {})
-	c.restartServers(func(server *cluster.Process) {
-		if server.HasReplica(1) {
-			server.SwapDisk()
-		}
-	})
-	require.Equal(t, http.StatusConflict, pollStatusCode(c.Servers[0], path))
-
-	cluster.Kill(c.Servers[3:]...)
-	cluster.Kill(c.Servers[0]) // It remembers the refusal only in memory.
-	c.Servers[0].Start()
-	isServed := pollUntil(cluster.WaitTimeout, func() bool {
-		statusCode, _ := c.Servers[0].FetchPath(path)
-		return statusCode == http.StatusOK
-	})
-	require.False(knownbug.ExpectFailure(t), isServed, "a record that was refused is served")
+	for _, wasCompared := range []bool{true, false} {
+		t.Run(fmt.Sprint("wasCompared=", wasCompared), func(t *testing.T) {
+			c := startServers(t, cluster.Config{ServerCount: 6, ShardCount: 2})
+			c.computeTwoHistories(func() {})
+			c.stopServers()
+			for _, server := range c.Servers {
+				if server.HasReplica(1) {
+					server.SwapDisk()
+				}
+			}
+			if !wasCompared {
+				for _, server := range c.Servers[:3] {
+					server.Start()
+				}
+			} else {
+				c.startProcesses(c.Servers...)
+				require.Equal(t, http.StatusConflict, pollStatusCode(c.Servers[0], path))
+				require.Contains(t, c.tryCommand("resume", "town").stderr, "rolled back") // The coordinator knows too.
+				cluster.Kill(c.Servers[3:]...)
+				cluster.Kill(c.Servers[0])
+				c.Servers[0].Start()
+			}
+			isServed := pollUntil(cluster.WaitTimeout, func() bool {
+				statusCode, _ := c.Servers[0].FetchPath(path)
+				return statusCode == http.StatusOK
+			})
+			if wasCompared {
+				require.False(t, isServed, "a record that was refused is served")
+			} else {
+				require.False(knownbug.ExpectFailure(t), isServed, "a record that will be refused is served")
+			}
+		})
+	}
 }
 
 func TestReuseCopiesNoOtherModelsResponsesAfterARollbackOfShardZero(t *testing.T) {

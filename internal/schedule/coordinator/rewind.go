@@ -2,11 +2,14 @@ package coordinator
 
 import (
 	"fmt"
+	"strings"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
 	"outstep/internal/world"
 )
+
+const inconsistencyPrefix = "saved steps were lost or rolled back"
 
 func (found *Inconsistency) isRepairable(entry *pb.Run) bool {
 	return found.CommonStep >= world.Step(entry.GetSpec().GetFirstStep())
@@ -23,7 +26,12 @@ func (found *Inconsistency) FormatReason(entry *pb.Run) string {
 	default:
 		remedy = fmt.Sprintf("`outstep rewind %s` returns every agent to step %d", entry.GetName(), found.CommonStep)
 	}
-	return fmt.Sprintf("saved steps were lost or rolled back: %s; %s", found.Cause, remedy)
+	return fmt.Sprintf("%s: %s; %s", inconsistencyPrefix, found.Cause, remedy)
+}
+
+// HasRecordedInconsistency reports whether a coordinator has paused the run because its shards disagree.
+func HasRecordedInconsistency(entry *pb.Run) bool {
+	return strings.HasPrefix(entry.GetReason(), inconsistencyPrefix) || entry.GetReason() == pb.LostCompletionReason
 }
 
 // refuseHistory pauses a run without loading it. No call or recheck of it starts.

@@ -102,6 +102,7 @@ func (cluster *Cluster) compareReplicas(
 ) (map[int]pb.Opening, error) {
 	checked := checkedHistory{conditions: cluster.getHistoryConditions(run), openings: map[int]pb.Opening{}}
 	previous, _ := cluster.histories.Get(world.RunUID(run.GetUid()))
+	mayOmitShard := !previous.isInconsistent && !coordinator.HasRecordedInconsistency(run)
 	shards := map[int]*pb.Progress{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -109,7 +110,7 @@ func (cluster *Cluster) compareReplicas(
 		group.Go(func() error {
 			progress, err := cluster.readStaleLineage(ctx, shard, run, sources[shard])
 			switch code := status.Code(err); {
-			case code == codes.Unavailable && !cluster.hasLeader(shard) && !previous.isInconsistent:
+			case code == codes.Unavailable && !cluster.hasLeader(shard) && mayOmitShard:
 				return nil
 			case code != codes.OK && code != codes.NotFound:
 				return err
