@@ -13,8 +13,8 @@ zeros for unreadable sectors. It knows the damage from the start, so a server th
 keeps its previous store in `damaged/state-N`. A peer counts as intact only if it is recent enough to supply a checkpoint.
 
 **Rejected.** Excising the lost range would discard records that a returning disk could supply. Learners get no damaged checkpoint,
-because healing could then remove a stopped server that has the only intact copy. So a shard with a lost record still cannot move until
-that run is deleted.
+because healing could then remove a stopped server that has the only intact copy. A [later fix](bug-lost-record-pinned-its-shard.md)
+lets such a shard move.
 
 **Cost.** The field `accepts_damage` in the peer protocol, and the disk space of the kept store.
 

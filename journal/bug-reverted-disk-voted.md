@@ -15,7 +15,8 @@ entry, so a crash never waits. After a deliberate rollback, all voters answer, a
 Without outside evidence, no rule can cover that. Compare a second execution, in which 1 is destroyed and 2 loses power at the instant of the snapshot. Servers 2 and 3 start
 with the same bytes and receive the same messages in both. The second requires them to continue alone, so they also do in the first.
 
-The simulation's silent rollback therefore still keeps the peers reachable.
+The simulation's silent rollback therefore still keeps the peers reachable. Its fault `rollback among other faults` does not, and draws
+only snapshots beyond which every peer has a durable watermark.
 
 **Rejected.** Waiting for the previous quorum after every unclean start breaks that second execution. Positions in the acknowledgments
 of saves would close the 100 ms, but pass through relays and miss the steps that servers save.

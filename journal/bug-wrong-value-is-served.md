@@ -18,8 +18,10 @@ step in `BenchmarkIdleRun`, with `-agents 1000 -steps 200`. In three alternating
 took 5.87, 5.15 and 4.60 µs of CPU before, and 6.07, 5.75 and 5.60 µs after.
 
 **What remains.** Only a comparison finds a missing index key, a changed value of an earlier format, or one that was replaced whole
-without a header or changed before it was applied. A checkpoint copies a wrong value with its checksum, so the copy does not serve it.
-But if all correct replicas are replaced before a read or scrub finds it, that record is lost.
+without a header or changed before it was applied. The [sender of a checkpoint](bug-checkpoint-copied-wrong-value.md) checks every value.
+
+Two designs for the missing key were rejected without being built. A link from each index entry to the previous one misses the last entry
+of a mailbox, and costs a read for each applied message. Reading each inbox from two replicas makes every call wait for the slower one.
 
 **Tests.** `TestRepair_ReplacesAWrongValueThatNoReadReturns`, `TestReplicaServesNoWrongContentUnderValidChecksums` and
 `TestFormat3StoreOpensWholeAndEqualsAReplicaWithChecksums`.

@@ -87,6 +87,11 @@ func (d *Directory) KeepReplacedState(shard int, path string) error {
 	return d.keepState(shard, path, d.fs.PathBase(path))
 }
 
+// GetReplacedStatePath returns where KeepReplacedState puts the state machine with stateNumber.
+func (d *Directory) GetReplacedStatePath(shard int, stateNumber uint64) string {
+	return d.fs.PathJoin(d.getShardPath(shard), damagedName, fmt.Sprint(statePrefix, stateNumber))
+}
+
 func (d *Directory) keepState(shard int, path, keptName string) error {
 	directory := d.fs.PathJoin(d.getShardPath(shard), damagedName)
 	destination := d.fs.PathJoin(directory, keptName)

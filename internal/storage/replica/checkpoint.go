@@ -181,14 +181,24 @@ func (g *Group[M]) isUnrepairable(ctx context.Context, damaged *machine[M]) bool
 	return !g.repairFiles(ctx, damaged) && ctx.Err() == nil && !damaged.isHalted()
 }
 
-// sendCheckpoint sends damage only if it is unrepairable, and to a voter. The shard may have no quorum without that
-// voter, and could then neither serve the intact records nor delete the damaged run.
+func (g *Group[M]) isDamagePermanent() (isPermanent bool) {
+	g.callCore(func(core *consensus.Core) { isPermanent = core.IsDamagePermanent() })
+	return isPermanent
+}
+
+// sendCheckpoint sends damage only if it is unrepairable. A voter gets it at once: the shard may have no quorum without
+// that voter, and could then neither serve the intact records nor delete the damaged run.
 func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStream, acceptsDamage bool) (err error) {
 	fs, directory := g.host.config.FS, g.host.directory.ChooseOutgoingPath(g.shard)
 	defer func() { err = errors.Join(err, fs.RemoveAll(directory)) }()
 	current := g.machines.current.Load()
 	damage := current.state.GetDamage()
-	if damage != nil && (!acceptsDamage || !g.isUnrepairable(ctx, current)) {
+	if damage == nil {
+		if err := current.contentCheck.readRemainingPages(ctx, current.state.ReadPage); err != nil {
+			return err
+		}
+		defer current.contentCheck.extendLifetime()
+	} else if !acceptsDamage && !g.isDamagePermanent() || !g.isUnrepairable(ctx, current) {
 		return damage
 	}
 	manifest, err := g.createCheckpoint(current, directory)

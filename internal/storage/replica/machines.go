@@ -14,14 +14,16 @@ import (
 )
 
 type machine[M statemachine.StateMachine] struct {
-	state     M
-	directory string
+	state       M
+	directory   string
+	stateNumber uint64
 	// instanceID is new each time a state machine is opened.
 	instanceID string
 	// isRepaired is set if the state machine has halted, and its files are intact again.
 	isRepaired atomic.Bool
 	// repairID is the content of the file repairIDName, or nil without that file.
-	repairID atomic.Pointer[[]byte]
+	repairID     atomic.Pointer[[]byte]
+	contentCheck contentCheck
 }
 
 // repairIDName is a file in the directory of a state machine that has taken content from a peer. Each such repair
@@ -65,7 +67,7 @@ func (s *machineSet[M]) open(stateNumber uint64) (*machine[M], error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &machine[M]{state: stateMachine, directory: directory, instanceID: rand.Text()}
+	opened := &machine[M]{state: stateMachine, directory: directory, stateNumber: stateNumber, instanceID: rand.Text()}
 	repairID, err := datadir.ReadUncached(s.host.config.FS, s.host.config.FS.PathJoin(directory, repairIDName))
 	if !errors.Is(err, fs.ErrNotExist) { // An unreadable file proves a repair too.
 		opened.repairID.Store(&repairID)

@@ -140,10 +140,12 @@ func (m *groupManager[M]) deleteGroup(group *Group[M]) error {
 	// The view is final. A Handle may have returned its channel just before the group left the set.
 	close(group.view.Load().leadershipChanged)
 	defer m.host.reporter.isStale.Notify()
+	// If the others are damaged too, it may have records that no repair could give them.
+	mayHaveOnlyCopy := group.machines.getCurrent().GetDamage() != nil
 	if err := group.close(); err != nil {
 		return err
 	}
-	if group.view.Load().IsSuperseded {
+	if group.view.Load().IsSuperseded || mayHaveOnlyCopy {
 		return group.setAsideFiles()
 	}
 	group.logger.Info("deleting a replica that has moved to another server")

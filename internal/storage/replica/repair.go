@@ -56,7 +56,8 @@ type repairer[M statemachine.StateMachine] struct {
 	*Group[M]
 	foundAt, retryAt time.Time
 	backoff          *routing.Backoff
-	failureCount     int
+	// These count the latest failed repairs with an intact peer, and without one.
+	failureCount, sourcelessFailureCount int
 	// cursor is that of the verification of all files, unless isVerified.
 	cursor     string
 	isVerified bool
@@ -123,7 +124,13 @@ func (r *repairer[M]) repairStateMachine(ctx context.Context) {
 	r.failureCount++
 	if _, hasIntactSource := r.listRepairSources(); !hasIntactSource {
 		r.failureCount = 0
-	} else if damage := current.state.GetDamage(); damage != nil && r.failureCount >= maxRepairAttempts {
+		if r.sourcelessFailureCount++; r.sourcelessFailureCount >= maxRepairAttempts {
+			r.events.push((*consensus.Core).MarkUnrepairable)
+		}
+		return
+	}
+	r.sourcelessFailureCount = 0
+	if damage := current.state.GetDamage(); damage != nil && r.failureCount >= maxRepairAttempts {
 		current.state.Halt(damage)
 	}
 }
@@ -154,11 +161,36 @@ func (g *Group[M]) repairFiles(ctx context.Context, damaged *machine[M]) (isRepa
 			return page, err
 		})
 	}
+	for _, replaced := range g.openReplacedStates(damaged) {
+		defer replaced.Close()
+		peers = append(peers, replaced.ReadPage)
+	}
 	err := damaged.state.Repair(ctx, peers)
 	if err != nil && !errors.Is(err, statemachine.ErrInvalid) {
 		g.logRepairFailure(err)
 	}
 	return err == nil
+}
+
+// openReplacedStates returns the state machines that damaged checkpoints have replaced since the last intact one. They
+// may have the only copy of a record.
+func (g *Group[M]) openReplacedStates(damaged *machine[M]) (states []M) {
+	history := g.log.GetContents().History
+	for stateNumber := damaged.stateNumber; stateNumber > 0; stateNumber-- {
+		directory := g.host.directory.GetReplacedStatePath(g.shard, stateNumber-1)
+		if _, err := g.host.config.FS.Stat(directory); err != nil {
+			break
+		}
+		state, err := g.host.config.OpenStateMachine(g.shard, g.host.config.FS, directory)
+		if err != nil {
+			g.logRepairFailure(err)
+		} else if term := state.GetAppliedTerm(); term != 0 && term == history.FindTerm(state.GetAppliedIndex()) {
+			states = append(states, state)
+		} else {
+			_ = state.Close() // It is empty, unreadable or of another history.
+		}
+	}
+	return states
 }
 
 func (g *Group[M]) logRepairFailure(err error) {

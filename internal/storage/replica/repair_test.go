@@ -293,11 +293,7 @@ func TestRepair_DamageThatTheNextWriteRemovesIsCounted(t *testing.T) {
 	t.Parallel()
 	c := startStoreCluster(t, consensus.Limits{})
 	group := c.hosts[1].GetGroup(0)
-	c.network.waitUntil("the log is empty", func() bool {
-		state := group.log.GetState()
-		group.callCore(func(core *consensus.Core) { core.TruncateLog(state.LastIndex) })
-		return state.TruncatedIndex == state.LastIndex
-	})
+	c.truncateLog(1)
 	c.flipBit(1, logFiles, 50)
 	_, _, err := group.VerifyFiles("", 1)
 	require.ErrorIs(t, err, datadir.ErrCorrupt)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,7 +34,9 @@ func (*digestMachine) VerifyCheckpointFile(string) error                { return
 func (*digestMachine) ReportDamagedFile(string, error)                  {}
 func (*digestMachine) Halt(cause error)                                 { panic(cause) }
 
-func (*digestMachine) ReadPage(*pb.PageRequest) (*pb.Page, error) { return nil, errors.ErrUnsupported }
+func (*digestMachine) ReadPage(request *pb.PageRequest) (*pb.Page, error) {
+	return &pb.Page{End: request.GetEnd()}, nil
+}
 
 func (*digestMachine) Repair(context.Context, []statemachine.PageReader) error {
 	return errors.ErrUnsupported
@@ -52,6 +55,8 @@ type storeCluster struct {
 	// expected has the records of the stepCount saved steps.
 	expected  []byte
 	stepCount world.Step
+	// While refusesPages is set, no node can read a page from a peer.
+	refusesPages atomic.Bool
 }
 
 // startStoreCluster starts three nodes. With the default limits, their logs keep every entry until a restart.
@@ -103,7 +108,8 @@ func (c *storeCluster) start(ids ...uint64) {
 			},
 		})
 		require.NoError(c.t, err)
-		listener, server := c.network.openListener(), grpc.NewServer(grpc.WaitForHandlers(true))
+		listener := c.network.openListener()
+		server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.UnaryInterceptor(c.interceptRequest))
 		host.Register(server)
 		go func() { _ = server.Serve(listener) }()
 		c.network.listeners.Store(id, listener)
@@ -121,6 +127,15 @@ func (c *storeCluster) start(ids ...uint64) {
 			}
 		}
 	}
+}
+
+func (c *storeCluster) interceptRequest(
+	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
+) (any, error) {
+	if _, isPageRequest := request.(*pb.PageRequest); isPageRequest && c.refusesPages.Load() {
+		return nil, ErrUnavailable
+	}
+	return handle(ctx, request)
 }
 
 func (c *storeCluster) stop(ids ...uint64) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -52,12 +53,16 @@ func (s *salvager) rewriteValues(files ...*liveFile) (err error) {
 		tableRanges = append(tableRanges, file.ranges...)
 		blobIDs[file.blobID] = true
 	}
+	var lostErr error
 	for _, keys := range mergeRanges(tableRanges) {
 		for keys.Start != nil && err == nil && s.ctx.Err() == nil {
 			keys.Start, err = s.rewriteBatch(keys, blobIDs)
+			if _, isLost := errors.AsType[lostSectionError](err); isLost {
+				lostErr, err = cmp.Or(lostErr, err), nil
+			}
 		}
 	}
-	if err != nil {
+	if err := cmp.Or(err, lostErr); err != nil {
 		return err
 	}
 	// A partly excised table keeps all its references, and is compacted only if a newer key overlaps it.
@@ -73,7 +78,7 @@ func (s *salvager) rewriteValues(files ...*liveFile) (err error) {
 	return err
 }
 
-// rewriteBatch returns the key at which to continue, or nil.
+// rewriteBatch returns the key at which to continue, or nil. With a lostSectionError it has rewritten the other values.
 func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (next []byte, err error) {
 	s.store.applyMutex.Lock()
 	defer s.store.applyMutex.Unlock()
@@ -82,7 +87,11 @@ func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (
 	}
 	batch := s.database.NewBatch()
 	defer batch.Close()
-	addKey := func(key, value []byte) error { return writeValue(batch, key, value) }
+	unreadKeys := map[string]bool{}
+	addKey := func(key, value []byte) error {
+		delete(unreadKeys, string(key))
+		return writeValue(batch, key, value)
+	}
 	// unread covers the batch's values from the first one that the store cannot read.
 	var unread pebble.KeyRange
 	err = useIterator(s.database, keys, func(iterator *pebble.Iterator) error {
@@ -109,17 +118,47 @@ func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (
 					return err
 				}
 			}
-			if isInFile {
-				unread.End = makeNextKey(key)
+			if isInFile && unread.Start != nil {
+				unread.End, unreadKeys[string(key)] = makeNextKey(key), true
 			}
 		}
 		return nil
 	})
+	unreadCount := len(unreadKeys)
 	if err == nil && unread.Start != nil {
 		err = s.visitRange(unread, addKey)
 	}
-	if err != nil {
+	if lost, isLost := errors.AsType[lostSectionError](err); isLost && lost.section.run != nil {
+		if err := s.visitReadableKeys(lost.section, unreadKeys, addKey); err != nil {
+			return nil, err
+		}
+		if next != nil && len(unreadKeys) == unreadCount { // A replica that lacks these steps lacks the later ones.
+			runLimit := makeRunLimit(lost.section.Start[0], lost.section.run.uid)
+			if next = slices.MaxFunc([][]byte{next, runLimit}, bytes.Compare); bytes.Compare(next, keys.End) >= 0 {
+				next = nil
+			}
+		}
+	} else if err != nil {
 		return nil, err
 	}
-	return next, batch.Commit(pebble.NoSync)
+	return next, cmp.Or(batch.Commit(pebble.NoSync), err)
+}
+
+// visitReadableKeys visits those of keys that begin any replica's part of section, even if that replica lacks others.
+func (s *salvager) visitReadableKeys(section section, keys map[string]bool, visit func(key, value []byte) error) error {
+	for _, read := range s.sources[1:] {
+		page, err := read(s.makePageRequest(section))
+		if err != nil || page.GetRun() == nil || page.GetRun().GetRewindGeneration() != section.run.rewindGeneration {
+			continue
+		}
+		for index, key := range page.GetKeys() {
+			if keys[string(key)] {
+				err = errors.Join(err, visit(key, page.GetValues()[index]))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

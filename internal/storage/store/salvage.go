@@ -103,13 +103,17 @@ func (s *salvager) visitRange(keys pebble.KeyRange, visit func(key, value []byte
 	return nil
 }
 
-// readPage returns a page that has all of the store's keys from the start of section to its own end, which is higher.
-func (s *salvager) readPage(section section) (*pb.Page, error) {
+func (s *salvager) makePageRequest(section section) *pb.PageRequest {
 	request := &pb.PageRequest{Shard: int32(s.store.config.Shard), Start: section.Start, End: section.End}
 	if section.run != nil {
 		request.RunUid = uint64(section.run.uid)
 	}
-	causes := s.ctx.Err()
+	return request
+}
+
+// readPage returns a page that has all of the store's keys from the start of section to its own end, which is higher.
+func (s *salvager) readPage(section section) (*pb.Page, error) {
+	request, causes := s.makePageRequest(section), s.ctx.Err()
 	for _, read := range s.sources {
 		if s.ctx.Err() != nil {
 			break

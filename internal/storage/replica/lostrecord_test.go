@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/store"
+	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
+	"outstep/test/fixtures/longtest"
+)
+
+// truncateLog flushes the node's store, and leaves its peers no entries to catch up from.
+func (c *storeCluster) truncateLog(id uint64) {
+	group := c.hosts[id].GetGroup(0)
+	c.network.waitUntil("the log is empty", func() bool {
+		state := group.log.GetState()
+		group.callCore(func(core *consensus.Core) { core.TruncateLog(state.LastIndex) })
+		return state.TruncatedIndex == state.LastIndex
+	})
+}
+
+func (c *storeCluster) isReadable(id uint64, firstStep, lastStep world.Step) bool {
+	local, isServing := c.hosts[id].GetHandle(0).GetStateMachine()
+	request := store.ScanRequest{FirstStep: firstStep, LastStep: lastStep}
+	return isServing && local.Scan(1, request, func(*pb.RecordBatch) error { return nil }) == nil
+}
+
+func (c *storeCluster) waitUntilReadable(id uint64, firstStep, lastStep world.Step) {
+	c.network.waitUntil(fmt.Sprintf("node %d serves steps %d to %d", id, firstStep, lastStep), func() bool {
+		return c.isReadable(id, firstStep, lastStep)
+	})
+}
+
+// stopWithLaggingNode leaves node 1 with steps up to 39, node 2 with steps up to 34, and node 3 with an empty disk.
+func stopWithLaggingNode(t *testing.T) *storeCluster {
+	c := startStoreCluster(t, consensus.Limits{})
+	c.saveSteps(5)
+	c.waitUntilReadable(2, 0, 34)
+	c.stop(2)
+	for _, stepCount := range []int{4, 1} {
+		c.saveSteps(stepCount)
+		c.waitUntilReadable(1, 0, c.stepCount-1)
+		c.truncateLog(1)
+	}
+	c.stop(1, 3)
+	c.network.wipe(3)
+	return c
+}
+
+func TestRepair_DamagedCheckpointLosesNoRecordOfTheReplicaThatItReplaces(t *testing.T) {
+	for _, isReachable := range []bool{true, false} {
+		t.Run(fmt.Sprint("isReachable=", isReachable), func(t *testing.T) {
+			t.Parallel()
+			c := stopWithLaggingNode(t)
+			c.removeFiles(1, blobFiles)
+			c.refusesPages.Store(!isReachable)
+			c.start(1, 2, 3)
+			c.waitUntilReadable(2, 0, 34)
+			c.refusesPages.Store(false)
+			c.waitUntilReadable(1, 0, 34)
+		})
+	}
+}
+
+func TestRepair_LostTableIsRefilledAsFarAsALaggingReplicaHasIt(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	c := stopWithLaggingNode(t)
+	paths, err := filepath.Glob(filepath.Join(c.network.nodes[1].config.Directory, tableFiles+"*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && info.Size() > 12_000 { // It has the records of several steps.
+			require.NoError(t, os.Truncate(path, 0))
+		}
+	}
+	c.start(1, 2, 3)
+	require.Eventually(knownbug.ExpectFailure(t), func() bool { return c.isReadable(1, 0, 34) },
+		5*time.Second, 50*time.Millisecond)
+}
+
+func TestRepair_ShardWithALostRecordReplacesADiskAndMoves(t *testing.T) {
+	t.Parallel()
+	c := startStoreCluster(t, consensus.Limits{})
+	for id := range c.hosts {
+		c.truncateLog(id)
+	}
+	c.stop(1, 2, 3)
+	c.flipBit(1, blobFiles, 1)
+	c.flipBit(2, blobFiles, 1)
+	c.network.wipe(3)
+	c.network.createNode(4, 1, 2, 3, 4)
+	c.start(1, 2, 3, 4)
+	defer c.stop(4) // That must precede the removal of its directory.
+	require.ErrorIs(t, verifyHost(c.hosts[1]), datadir.ErrCorrupt)
+	require.ErrorIs(t, verifyHost(c.hosts[2]), datadir.ErrCorrupt)
+	c.waitUntilReadable(3, 20, 29)
+
+	leader := c.waitForLeader()
+	_, err := c.hosts[leader].controller.ChangeMembership(t.Context(), &pb.MembershipChange{
+		AddedServers: []*pb.Server{{Id: 4, Address: listAddresses(4)[4]}}, DecommissionedIds: []uint64{leader},
+	})
+	require.NoError(t, err)
+	c.waitUntilReadable(4, 20, 29)
+	c.network.waitUntil("the former leader keeps its files aside", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(c.network.nodes[leader].config.Directory, "superseded-shard-0-*"))
+		return len(paths) == 1 && !slices.Contains(c.hosts[4].GetGroup(0).view.Load().Voters, leader)
+	})
+}
+
+// Node 2 lags, and has the only correct copy of a value when it asks node 1 for a checkpoint.
+func TestRepair_CheckpointCopiesNoWrongValue(t *testing.T) {
+	t.Parallel()
+	c := stopWithLaggingNode(t)
+	database, err := pebble.Open(filepath.Join(c.network.nodes[1].config.Directory, "shard-0/state-0"),
+		&pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
+	require.NoError(t, err)
+	iterator, err := database.NewIter(nil)
+	require.NoError(t, err)
+	require.True(t, iterator.SeekGE([]byte("r")))
+	changed := bytes.Clone(iterator.Value())
+	changed[len(changed)/2] ^= 1
+	require.NoError(t, database.Set(iterator.Key(), changed, pebble.NoSync))
+	require.NoError(t, errors.Join(iterator.Close(), database.Flush(), database.Close()))
+	c.start(1, 2, 3)
+	c.network.waitUntil("all are ready", func() bool { return c.hosts[2].IsReady() && c.hosts[3].IsReady() })
+	c.requireIntact()
+}

@@ -1,0 +1,23 @@
+# A lost record pinned its shard, and took records that a replica still had with it
+
+**Found by** a model tester of the [fix for a damaged survivor](bug-damaged-survivor-blocks-quorum.md), and as a limit of that fix.
+
+**How it showed.** The only current replica had a corrupt file, and its checkpoint replaced a lagging store that had those records.
+They got 503. Separately, a shard with a record that no replica could read never replaced a disk or finished a decommission.
+
+| Cause | Fix |
+| --- | --- |
+| The repair of a blob file discarded its batch at the first value that no replica had, and stopped. | It keeps every value that any replica supplies, and continues. |
+| Nothing read a replaced store, so one failed request to it lost its records. | The stores in `damaged/state-N` are sources of each repair, if the log's history has their last entry. |
+| Learners got no damaged checkpoint, and a damaged replica was neither promoted nor made leader. | All three happen once every voter has lost its disk, or is up and has failed four repairs. |
+
+A table is still repaired whole or not at all. So a damaged replica may have the only copy of a record, and keeps its files when it is removed.
+
+**Rejected.** Healing around a voter that is down would remove the replica that may have the record.
+
+**Still open.** If a whole table is lost and a lagging replica has a part of it, that part remains only in `damaged/`. Pebble cannot excise a
+part of a table that it cannot read. `TestRepair_LostTableIsRefilledAsFarAsALaggingReplicaHasIt` shows it.
+
+**Cost.** The field `is_unrepairable` in the peer protocol. The readable values of a damaged blob file are on the disk twice.
+
+**Tests.** `TestRepair_DamagedCheckpointLosesNoRecordOfTheReplicaThatItReplaces` and `TestRepair_ShardWithALostRecordReplacesADiskAndMoves`.
