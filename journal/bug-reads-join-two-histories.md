@@ -9,6 +9,7 @@
 | --- | --- |
 | A server that moved a scan to another replica compared only the rewind. | Each batch names the last generation that may have saved its records, and a change aborts the response. |
 | The pages of `/undelivered` were not compared. | The route compares the history again at its end. |
+| A fork read its origin's states, totals and messages in unrelated requests. | Its first and last read must have one history (`TestAForkRefusesMessagesOfAnotherHistoryThanItsStates`). |
 | `allow_unsaved` left the generation out of the header. | The header always has it. |
 | A backup compared only generations, but a shard can also save steps again after a reopening. | A reopening below the backup's last step fails it, unless the run was stopped and saved nothing. |
 | A shard without a leader was left out of the comparison. | No shard is omitted once the server has seen an inconsistency, or the coordinator has paused the run for one. |

@@ -96,3 +96,15 @@ func TestVerifyFindsAForkThatWasSubmittedWithoutItsOriginsMessages(t *testing.T)
 	runOutstep(t, "submit", origin.writeEditedFork(path, 3), "--run-id", forkID, "--servers", address)
 	origin.cluster.startCommand(t, "verify", forkID).requireExit(1, `undelivered messages of run "`+origin.id+`"`)
 }
+
+func TestAForkRefusesMessagesOfAnotherHistoryThanItsStates(t *testing.T) {
+	t.Parallel()
+	origin, path, _ := startEffectsRun(t)
+	address := origin.cluster.startModifyingProxy(t, func(response *http.Response) {
+		if strings.Contains(response.Request.URL.Path, "/undelivered/") {
+			response.Header.Set("Outstep-History", strings.Repeat("0", 31)+"1")
+		}
+	})
+	startOutstep(t, "submit", origin.writeEditedFork(path, 3), "--run-id", origin.id+"-fork", "--servers", address).
+		requireExit(1, "lost steps and saved them again")
+}

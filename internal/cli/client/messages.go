@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,12 +56,10 @@ func (client *Client) ScanUndeliveredMessages(
 	visit func(recipientID string, message world.InboxMessage) error,
 ) error {
 	scan := &request{path: buildRunPath(run, fmt.Sprintf("/undelivered/%d", step))}
-	visitedCount, firstHistory := 0, ""
+	visitedCount, history := 0, getHistoryGuard(ctx)
 	scan.readBody = func(body io.Reader) error {
-		history := scan.responseHeader.Get(api.HistoryHeader)
-		firstHistory = cmp.Or(firstHistory, history)
-		if !api.IsSameHistory(firstHistory, history) {
-			return permanentError{errRewound}
+		if err := history.checkResponse(scan.responseHeader); err != nil {
+			return err
 		}
 		for decoder, index := jsontext.NewDecoder(body), 0; ; index++ {
 			var message api.Message

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
@@ -53,9 +52,9 @@ func (client *Client) ScanStoredRecords(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var sources []world.RecordSource
-	var history atomic.Pointer[string]
+	history := getHistoryGuard(ctx)
 	for _, part := range parts {
-		stream := newScanStream(part, &history)
+		stream := newScanStream(part, history)
 		// A scan of some agents waits for seeks, not for the network, and would send nothing while a frame fills.
 		stream.acceptsCompression = len(selection.Agents) == 0
 		downloads.Go(func() { stream.download(ctx, client, status.RunReference) })

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/zstd"
@@ -31,8 +30,8 @@ type scanStream struct {
 	// part resumes after the last record in fullChunks. Only download uses it.
 	part               scanPart
 	acceptsCompression bool
-	// history is the first api.HistoryHeader that any stream of the scan has received.
-	history *atomic.Pointer[string]
+	// history is shared by the streams of the scan.
+	history *HistoryGuard
 	// A chunk holds whole encoded records. fullChunks is closed once err is final.
 	fullChunks, emptyChunks chan []byte
 	err                     error
@@ -40,7 +39,7 @@ type scanStream struct {
 	current, unread []byte
 }
 
-func newScanStream(part scanPart, history *atomic.Pointer[string]) *scanStream {
+func newScanStream(part scanPart, history *HistoryGuard) *scanStream {
 	stream := &scanStream{
 		part: part, history: history,
 		fullChunks: make(chan []byte, chunkCount), emptyChunks: make(chan []byte, chunkCount),
@@ -79,10 +78,8 @@ func (stream *scanStream) download(ctx context.Context, client *Client, run api.
 	setBody()
 	scan.readBody = func(body io.Reader) error {
 		defer setBody()
-		history := scan.responseHeader.Get(api.HistoryHeader)
-		stream.history.CompareAndSwap(nil, &history)
-		if !api.IsSameHistory(*stream.history.Load(), history) {
-			return permanentError{errRewound}
+		if err := stream.history.checkResponse(scan.responseHeader); err != nil {
+			return err
 		}
 		if scan.responseHeader.Get("Content-Encoding") == "zstd" {
 			decoder, err := zstd.NewReader(body,

@@ -47,6 +47,7 @@ func (snapshot *Snapshot) ScanMessages(
 		key := &pb.MailboxKey{Recipient: int32(recipient), Step: int32(message.Step)}
 		return visit(&pb.Message{Key: key, From: message.From, Body: message.Body})
 	}
+	ctx = client.WithHistoryGuard(ctx, &snapshot.history)
 	return cluster.ScanUndeliveredMessages(ctx, snapshot.origin, snapshot.step, convertMessage)
 }
 

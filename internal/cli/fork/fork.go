@@ -24,6 +24,8 @@ type Snapshot struct {
 	previousAttributes []world.Attributes
 	// earlierTotals ends with the totals of step - 1.
 	earlierTotals []world.Counters
+	// history guards the first and the last read of the origin, and so those in between.
+	history client.HistoryGuard
 }
 
 // ReadSnapshot requires that every agent of origin has step.
@@ -40,7 +42,8 @@ func ReadSnapshot(
 	}
 	snapshot := &Snapshot{origin: origin.RunReference, step: step, originRules: spec.GetRules()}
 	selection := api.Selection{FirstStep: step, LastStep: step, Omitted: api.Omission{Output: true, Costs: true}}
-	err = cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
+	guardedCtx := client.WithHistoryGuard(ctx, &snapshot.history)
+	err = cluster.ScanStoredRecords(guardedCtx, origin.RunReference, selection, func(record *world.Record) error {
 		snapshot.Agents = append(snapshot.Agents, copyAgent(ids, record))
 		return nil
 	})
@@ -54,7 +57,7 @@ func ReadSnapshot(
 	// against that input, so the neighbors that the origin's rules give at this very step are known not to be new.
 	previousStep := max(step-1, origin.FirstStep)
 	selection.FirstStep, selection.LastStep, selection.Omitted.Private = previousStep, previousStep, true
-	return snapshot, cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
+	err = cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
 		snapshot.previousPositions = append(snapshot.previousPositions, record.Position)
 		snapshot.previousAttributes = append(snapshot.previousAttributes, slices.Clone(record.Attributes))
 		public := snapshot.Agents[record.Agent].Public
@@ -64,6 +67,12 @@ func ReadSnapshot(
 		snapshot.previousPublics = append(snapshot.previousPublics, public)
 		return nil
 	})
+	if err != nil || snapshot.mayHaveEffects() { // ScanMessages makes the last read.
+		return snapshot, err
+	}
+	selection.FirstStep, selection.LastStep, selection.Agents = step, step, []api.AgentRange{{0, 1}}
+	return snapshot,
+		cluster.ScanStoredRecords(guardedCtx, origin.RunReference, selection, func(*world.Record) error { return nil })
 }
 
 func copyAgent(ids world.AgentIDs, record *world.Record) world.Agent {
