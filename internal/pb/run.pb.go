@@ -986,7 +986,10 @@ type CostSample struct {
 	// Absent until a coordinator has started the run with this budget.
 	ReportedCosts *ReportedCosts `protobuf:"bytes,6,opt,name=reported_costs,json=reportedCosts,proto3" json:"reported_costs,omitempty"`
 	// The maximum cost in the latest settings that had one. No call of unknown cost is charged less.
-	MaxCost       float64 `protobuf:"fixed64,7,opt,name=max_cost,json=maxCost,proto3" json:"max_cost,omitempty"`
+	MaxCost float64 `protobuf:"fixed64,7,opt,name=max_cost,json=maxCost,proto3" json:"max_cost,omitempty"`
+	// The billed calls that were canceled before they reported the name. They count at highest_cost, because slow calls
+	// are both the likeliest to be canceled and the most expensive.
+	CanceledCount int64 `protobuf:"varint,8,opt,name=canceled_count,json=canceledCount,proto3" json:"canceled_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1069,13 @@ func (x *CostSample) GetReportedCosts() *ReportedCosts {
 func (x *CostSample) GetMaxCost() float64 {
 	if x != nil {
 		return x.MaxCost
+	}
+	return 0
+}
+
+func (x *CostSample) GetCanceledCount() int64 {
+	if x != nil {
+		return x.CanceledCount
 	}
 	return 0
 }
@@ -1811,7 +1821,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x10concurrent_calls\x18\x04 \x01(\x02R\x0fconcurrentCalls\x12/\n" +
 	"\x13rejection_tolerance\x18\x05 \x01(\x02R\x12rejectionTolerance\x12#\n" +
 	"\rpause_seconds\x18\x06 \x01(\x02R\fpauseSeconds\x126\n" +
-	"\x17remaining_pause_seconds\x18\a \x01(\x02R\x15remainingPauseSeconds\"\xa6\x02\n" +
+	"\x17remaining_pause_seconds\x18\a \x01(\x02R\x15remainingPauseSeconds\"\xcd\x02\n" +
 	"\n" +
 	"CostSample\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12%\n" +
@@ -1820,7 +1830,8 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x10unreported_count\x18\x04 \x01(\x03R\x0funreportedCount\x12!\n" +
 	"\fhighest_cost\x18\x05 \x01(\x01R\vhighestCost\x12@\n" +
 	"\x0ereported_costs\x18\x06 \x01(\v2\x19.outstep.v1.ReportedCostsR\rreportedCosts\x12\x19\n" +
-	"\bmax_cost\x18\a \x01(\x01R\amaxCost\"b\n" +
+	"\bmax_cost\x18\a \x01(\x01R\amaxCost\x12%\n" +
+	"\x0ecanceled_count\x18\b \x01(\x03R\rcanceledCount\"b\n" +
 	"\rReportedCosts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1d\n" +
 	"\n" +

@@ -254,8 +254,13 @@ func (spending Spending) GetUnknownCost() float64 {
 
 // EstimateTotal returns all that counts against Limit.
 func (spending Spending) EstimateTotal() float64 {
-	return spending.Total + spending.RerunTotal + spending.Surcharge +
+	return spending.Total + spending.RerunTotal + spending.Surcharge + spending.getCancellationSurcharge() +
 		spending.GetUnknownCost()*float64(spending.UnmeasuredCallCount)
+}
+
+func (spending Spending) getCancellationSurcharge() float64 {
+	canceledCount := min(spending.Sample.GetCanceledCount(), spending.UnmeasuredCallCount)
+	return max(0, spending.Sample.GetHighestCost()-spending.GetUnknownCost()) * float64(canceledCount)
 }
 
 // IsExhausted reports whether the budget allows no further call.
@@ -284,7 +289,9 @@ func (spending Spending) FormatExhaustion() string {
 		spending.Name, formatAmount(spending.Total), formatAmount(spending.Limit))
 	if spending.UnmeasuredCallCount > 0 {
 		text += fmt.Sprintf(", plus %d calls of unknown cost", spending.UnmeasuredCallCount)
-		if spending.MaxCost == 0 {
+		if spending.getCancellationSurcharge() > 0 {
+			text += fmt.Sprintf(" (%d canceled ones count at the highest cost)", spending.Sample.GetCanceledCount())
+		} else if spending.MaxCost == 0 {
 			text += ", each counted at the mean"
 		} else if spending.Surcharge > 0 {
 			text += " (counted at the maximum under which each started)"

@@ -274,6 +274,10 @@ func (ledger *Ledger) CoversCalls(callCount float64) bool {
 		if name != pb.CallsUsage {
 			total *= usageMargin
 		}
+		// Hedging can cancel every expensive call, so that the highest cost stays unknown until it stops.
+		if spending.MaxCost == 0 && ledger.maxCanceledLatency > ledger.maxSuccessLatency {
+			total += ledger.entry.Spec.Model.ComputeCostCeiling(spending) * float64(spending.Sample.GetCanceledCount())
+		}
 		if spending.Limit > 0 && total > spending.Limit {
 			return false
 		}

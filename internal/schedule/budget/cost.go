@@ -45,8 +45,14 @@ func (ledger *Ledger) ObserveReport(
 	if !hasSucceeded {
 		ledger.addUnsavedUsage(usage)
 	}
+	latency = cmp.Or(report.GetModelLatency(), latency)
+	if hasSucceeded {
+		ledger.maxSuccessLatency = max(ledger.maxSuccessLatency, latency)
+	} else if report.GetOutcome() == pb.Outcome_OUTCOME_CANCELED && report.MayBeBilled() {
+		ledger.maxCanceledLatency = max(ledger.maxCanceledLatency, latency)
+	}
 	for name, sample := range ledger.totals.CostSamples {
-		ledger.sampleCost(name, sample, report, cmp.Or(report.GetModelLatency(), latency))
+		ledger.sampleCost(name, sample, report, latency)
 	}
 	return usage
 }

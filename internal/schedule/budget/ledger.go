@@ -58,6 +58,8 @@ type Ledger struct {
 	surcharges map[surchargeKey]float64
 	// earlyLatencies has, by name, the fast responses in UnreportedCount that preceded the first paid one.
 	earlyLatencies map[string][]time.Duration
+	// These are the latencies of the slowest success and of the slowest canceled call.
+	maxSuccessLatency, maxCanceledLatency time.Duration
 
 	// accounts is in order of creation, so that equal events give equal versions.
 	accounts         []*account

@@ -98,6 +98,9 @@ func (ledger *Ledger) sampleCost(name string, sample *pb.CostSample, report *pb.
 			ledger.earlyLatencies[name] = append(ledger.earlyLatencies[name], latency)
 		}
 		addCosts(1, 0, 0)
+	case report.GetOutcome() == pb.Outcome_OUTCOME_CANCELED:
+		sample.CanceledCount++
+		ledger.hasChanges = true
 	}
 }
 

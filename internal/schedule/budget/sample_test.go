@@ -96,3 +96,38 @@ func TestAnEstimatedBudgetStaysSpentByUnreportedResponses(t *testing.T) {
 	callCount, _ = spender.saveUntilPaused(t, usageMap{"tokens": 100})
 	require.Equal(t, 20, callCount)
 }
+
+func TestACanceledCallCountsAtTheHighestCost(t *testing.T) {
+	model := &pb.Model{Budget: usageMap{"tokens": 1e6}, MaxUsagePerSecond: usageMap{"tokens": 1}}
+	spender, limiter := newSpender(1, model), new(RateLimiter)
+	limiter.SetModel(model)
+	canceled := &pb.CallReport{Outcome: pb.Outcome_OUTCOME_CANCELED}
+	for _, report := range []*pb.CallReport{
+		{Usage: usageMap{"tokens": 100}}, {Usage: usageMap{"tokens": 1000}}, {Usage: usageMap{"tokens": 100}},
+		canceled, canceled, {Outcome: pb.Outcome_OUTCOME_CANCELED, Unbilled: true},
+	} {
+		spender.startCalls()
+		spender.endCall(report)
+		limiter.ObserveStart(0, 1)
+		limiter.ObserveReport(report)
+	}
+	spender.failOver()
+	require.InDelta(t, 3200, spender.estimateTokens(), 0.1)
+	require.InDelta(t, 3200, limiter.GetNextStartTime().Seconds(), 0.1)
+}
+
+func TestSpeculationStopsUntilACallAsSlowAsTheCanceledOnesHasReported(t *testing.T) {
+	spender := newSpender(1, &pb.Model{Budget: usageMap{"tokens": 1e5}})
+	endCalls := func(count int, report *pb.CallReport) {
+		for range count {
+			spender.startCalls()
+			spender.endCall(report)
+		}
+	}
+	endCalls(10, &pb.CallReport{Usage: usageMap{"tokens": 100}, LatencyMicroseconds: 1e6})
+	endCalls(10, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_CANCELED, LatencyMicroseconds: 3e6})
+	require.False(t, spender.CoversCalls(10))
+	require.True(t, spender.AdmitsCall(0))
+	endCalls(1, &pb.CallReport{Usage: usageMap{"tokens": 900}, LatencyMicroseconds: 9e6})
+	require.True(t, spender.CoversCalls(10))
+}

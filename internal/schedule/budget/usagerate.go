@@ -82,6 +82,8 @@ func (pacer *usagePacer) settleCall(report *pb.CallReport, isCompletion bool) {
 	switch {
 	case !report.MayBeBilled():
 		cost = 0
+	case pacer.name != pb.CallsUsage && report.GetOutcome() == pb.Outcome_OUTCOME_CANCELED && !isReported:
+		cost = max(charge, pacer.paidResponses.GetHighestCost()) // as for pb.CostSample.CanceledCount
 	case pacer.name == pb.CallsUsage, report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED && cost == 0:
 		return
 	case cost > 0:
