@@ -97,5 +97,5 @@ func TestServerWithAFrozenFileSystemExitsAfterSIGTERM(t *testing.T) {
 	})
 	server.SendSignal(syscall.SIGTERM)
 	hasExited := pollUntil(5*time.Second, func() bool { return !server.IsRunning() })
-	require.True(knownbug.ExpectFailure(t), hasExited, "the server still runs 5 s after SIGTERM")
+	require.True(t, hasExited, "the server still runs 5 s after SIGTERM")
 }

@@ -35,8 +35,9 @@ const (
 	handoverTimeout = 2 * time.Second
 	// failureStopTimeout bounds the wait for goroutines that a failed disk may have blocked.
 	failureStopTimeout = 200 * time.Millisecond
-	// hungStopTimeout is the age of a file operation at which a stopping server no longer waits for its disk.
-	hungStopTimeout = 10 * time.Second
+	// A stopping server no longer waits for its disk once a file operation is this old. The first applies if the disk
+	// was already reported as hung.
+	hungStopTimeout, slowStopTimeout = 2 * time.Second, 10 * time.Second
 )
 
 var (
@@ -267,9 +268,12 @@ func (h *Host[M]) Run(ctx context.Context) error {
 // failHungStop fails the server if its disk hangs after runCtx has ended. That loses nothing, like a crash.
 func (h *Host[M]) failHungStop(ctx, runCtx context.Context) {
 	for contexts.Sleep(ctx, placement.DiskProbeInterval) {
-		if runCtx.Err() != nil && h.diskMonitor.getDelays().Pending >= hungStopTimeout {
-			h.Fail(fmt.Errorf("the disk has not responded for %v, so the server exits without closing its files",
-				hungStopTimeout))
+		timeout := slowStopTimeout
+		if h.GetServerReport().GetIsDiskHung() {
+			timeout = hungStopTimeout
+		}
+		if runCtx.Err() != nil && h.diskMonitor.getDelays().Pending >= timeout {
+			h.Fail(fmt.Errorf("the disk has not responded for %v, so the server exits without it", timeout))
 		}
 	}
 }
