@@ -13,9 +13,14 @@ therefore gives every shard a generation before it is acknowledged.
 
 Listing the kept run, so that it could be deleted, was rejected: shard 0 may lack some of its messages, and its settings are incomplete.
 
-**Cost.** One read of each shard for each dropped upload, and one write for each restore. If the newer directories never return, the kept
-records occupy their space, as they already did when the catalog was older than the whole upload. An ended run that an earlier release
-restored has no generation, and is not protected.
+**Cost.** One read of each shard for each dropped upload, and one write for each restore.
+
+**Earlier releases** gave no generation to a restored run that had ended, and nothing else tells its rollback from an interrupted restore.
+Staging entries now have the original's UID, and one without it is kept if another shard has a saved step. The coordinator logs an id
+under which `outstep delete` frees kept records. That also costs one command after an earlier release's restore that really was interrupted.
+`TestAnEarlierReleasesRestoreIsKeptUntilItIsDeleted` shows both.
+
+**Still open.** If the catalog is older than the whole upload, nothing lists the other shards' records, and no command frees them.
 
 **Tests.** `TestAStagingRunIsDroppedOnlyIfNoShardHasOpenedIt` and `TestEveryShardHasAGenerationOfARestoredRunThatHasEnded`.
 

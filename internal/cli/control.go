@@ -12,6 +12,7 @@ import (
 	"outstep/internal/cli/client"
 	"outstep/internal/contexts"
 	"outstep/internal/rpc/api"
+	"outstep/internal/world"
 )
 
 const statusPollInterval = 200 * time.Millisecond
@@ -34,14 +35,31 @@ func newControlCommand(action, description string, formatQuestion func(*api.RunS
 	if formatQuestion != nil {
 		confirm = addConfirmation(command)
 	}
-	return bindRun(command, func(ctx context.Context, run openRun) error {
-		if confirm != nil {
-			if err := confirm(ctx, formatQuestion(run.RunStatus)); err != nil {
-				return err
+	var flags connectionFlags
+	flags.register(command)
+	command.ValidArgsFunction = cobra.NoFileCompletions
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		reference := api.RunReference{ID: arguments[0]}
+		err := flags.useRun(command.Context(), reference, func(ctx context.Context, run openRun) error {
+			if confirm != nil {
+				if err := confirm(ctx, formatQuestion(run.RunStatus)); err != nil {
+					return err
+				}
 			}
+			return run.ControlRun(ctx, run.RunReference, action)
+		})
+		if _, isKeptID := world.ParseKeptID(reference.ID); !isKeptID || action != "delete" ||
+			!client.HasCode(err, api.CodeNotFound) {
+			return err
 		}
-		return run.ControlRun(ctx, run.RunReference, action)
-	})
+		if err := confirm(command.Context(), "Permanently delete the records that a rollback has left?"); err != nil {
+			return err
+		}
+		return flags.useConnection(command.Context(), func(ctx context.Context, opened connection) error {
+			return opened.ControlRun(ctx, reference, action)
+		})
+	}
+	return command
 }
 
 func formatCancelQuestion(status *api.RunStatus) string {

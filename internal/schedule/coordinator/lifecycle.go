@@ -76,6 +76,9 @@ func (event StateRequested) applyTo(core *Core) {
 	}
 	onDone := func(err error) { core.finishControl(request, Reply{Err: err}) }
 	switch run := core.runs[event.Run]; {
+	case event.State == pb.RunState_RUN_STATE_DELETING && core.isStaging(event.Run): // See afterStagingCheck.
+		core.saveEnd(event.Run, event.State)
+		core.dropRun(event.Run, func() { onDone(nil) })
 	case event.State != pb.RunState_RUN_STATE_RUNNING:
 		core.stopRun(request, event.State, run.countPendingStop(onDone))
 	case run != nil && run.pendingStopCount > 0: // That stop was decided first, so it must not be saved last.

@@ -39,14 +39,21 @@ func (event PutRequested) applyTo(core *Core) {
 	core.sendReply(Reply{Request: event.Request, Run: cmp.Or(existing, entry)})
 }
 
+func (core *Core) isStaging(uid world.RunUID) bool {
+	entry := core.catalog.Get(uid)
+	return entry != nil && entry.GetState() == pb.RunState_RUN_STATE_STAGING
+}
+
 func (event SubmissionEnded) applyTo(core *Core) {
-	if entry := core.catalog.Get(event.Run); entry != nil && entry.GetState() == pb.RunState_RUN_STATE_STAGING {
+	if core.isStaging(event.Run) {
 		core.dropRun(event.Run, func() {})
 	}
 }
 
 // afterStagingCheck calls onUncommitted unless a shard has a generation of a run that the catalog lists as staging.
 // Only a visible run gets one, so the catalog was then rolled back, and that shard's records may be the only copy.
+// Earlier releases gave none to a restored run that had ended. Their staging entries lack OriginalUid, and are kept if
+// another shard has a saved step.
 func (core *Core) afterStagingCheck(uid world.RunUID, onUncommitted func()) {
 	entry := core.catalog.Get(uid)
 	if entry.GetState() != pb.RunState_RUN_STATE_STAGING {
@@ -54,13 +61,16 @@ func (core *Core) afterStagingCheck(uid world.RunUID, onUncommitted func()) {
 		return
 	}
 	core.readLineages(nil, uid, func(shards []*pb.Progress) {
-		shard := slices.IndexFunc(shards, func(progress *pb.Progress) bool { return progress.GetGeneration() != 0 })
-		if shard < 0 {
+		hasGeneration := func(progress *pb.Progress) bool { return progress.GetGeneration() != 0 }
+		hasSteps := func(progress *pb.Progress) bool { return progress.GetSavedSteps() > 0 }
+		isEarlierRestore := entry.GetOriginalUid() == 0 && slices.ContainsFunc(shards[1:], hasSteps)
+		if !isEarlierRestore && !slices.ContainsFunc(shards, hasGeneration) {
 			onUncommitted()
 			return
 		}
-		core.logger.Error("shard 0 was rolled back to before the creation of a run, whose other shards are kept; "+
-			"put back its newer data directories", "run", entry.GetName(), "intact_shard", shard)
+		core.logger.Error("keeping the records of an unfinished upload, because shard 0 may have been rolled back; "+
+			"put back its newer data directories, or run `outstep delete "+uid.FormatKeptID()+"`",
+			"run", entry.GetName())
 	})
 }
 

@@ -30,10 +30,21 @@ func TestAStagingRunIsDroppedOnlyIfNoShardHasOpenedIt(t *testing.T) {
 	for generation, isKept := range []bool{false, true} {
 		f := newFixture(t)
 		f.entry.State, f.shards[1].generation, f.shards[1].clock = pb.RunState_RUN_STATE_STAGING, uint64(generation), 5
+		f.entry.OriginalUid = 7
 		f.startCore()
 		require.Equal(t, isKept, f.shards[1].clock == 5)
 		require.Equal(t, isKept, f.core.catalog.Get(runUID) != nil)
 	}
+}
+
+func TestAnEarlierReleasesRestoreIsKeptUntilItIsDeleted(t *testing.T) {
+	f := newFixture(t)
+	f.entry.State, f.shards[1].generation, f.shards[1].clock = pb.RunState_RUN_STATE_STAGING, 0, 5
+	f.startCore()
+	require.EqualValues(t, 5, f.shards[1].clock)
+	f.handleEvents(StateRequested{Run: runUID, State: pb.RunState_RUN_STATE_DELETING})
+	require.NotEqualValues(t, 5, f.shards[1].clock)
+	require.Nil(t, f.core.catalog.Get(runUID))
 }
 
 func TestModelChangeCoversEveryCallOfThePreviousModel(t *testing.T) {

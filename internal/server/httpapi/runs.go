@@ -36,7 +36,7 @@ func (handler *handler) bindRun(serve serveRunFunc) serveFunc {
 		if err := settings.ValidateRunName(name); err != nil {
 			return newError(api.CodeNotFound, "no such run: %v", err)
 		}
-		run, err := handler.Cluster.GetRun(request.Context(), name)
+		run, err := handler.findRun(request, name)
 		if err != nil {
 			return err
 		}

@@ -62,7 +62,9 @@ func restoreRun(
 			original.GetName(), request.GetName())
 	}
 	defer catalog.AbandonRun(world.RunUID(uid))
-	staging, err := catalog.PutRun(ctx, &pb.Run{Uid: uid, Name: original.GetName(), Spec: original.GetSpec()}, nil)
+	staging, err := catalog.PutRun(ctx, &pb.Run{
+		Uid: uid, OriginalUid: original.GetSubmissionUID(), Name: original.GetName(), Spec: original.GetSpec(),
+	}, nil)
 	if err != nil || staging.IsVisible() {
 		return staging, err
 	}

@@ -1,0 +1,29 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// findRun returns the visible run with name. For a deletion it also resolves a result of RunUID.FormatKeptID, unless
+// that run is listed again because its newer data directories have returned.
+func (handler *handler) findRun(request *http.Request, name string) (*pb.Run, error) {
+	run, notFound := handler.Cluster.GetRun(request.Context(), name)
+	uid, isKeptID := world.ParseKeptID(name)
+	isDeletion := request.Method == http.MethodPost && strings.HasSuffix(request.URL.Path, "/delete")
+	if status.Code(notFound) != codes.NotFound || !isKeptID || !isDeletion {
+		return run, notFound
+	}
+	runs, err := handler.Cluster.ListRuns(request.Context())
+	if slices.ContainsFunc(runs, func(run *pb.Run) bool { return getUID(run) == uid }) {
+		return nil, notFound
+	}
+	return &pb.Run{Uid: uint64(uid), Name: name}, err
+}
