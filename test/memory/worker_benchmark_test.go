@@ -146,7 +146,7 @@ func (workload *workload) measureRun(b *testing.B, binary string) {
 	b.ReportMetric(float64(repeatedCount), "repeated-calls")
 	maxBytes := maxWorkerBytes + slotCount*workload.recordBytes
 	assert.LessOrEqual(b, int(peakBytes>>20), maxBytes>>20, "peak MiB of the largest worker")
-	assert.Zero(b, repeatedCount, "repeated calls")
+	assert.Zero(b, repeatedCount, "repeated calls; standard error of outstep run:\n%s", &output)
 }
 
 // writeScenario returns the directory of scenario.yaml.

@@ -1,14 +1,16 @@
 package coordinatorserver
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
@@ -26,7 +28,7 @@ const (
 	// maxDepartureCount exceeds the number of workers of the largest cluster.
 	maxDepartureCount    = 1 << 15
 	presencePollInterval = 50 * time.Millisecond
-	// A server that does not answer within presenceTimeout is taken to be unable to relay a worker's session.
+	// A server that does not answer within presenceTimeout may be a slow relay of any worker's session.
 	presenceTimeout = 200 * time.Millisecond
 )
 
@@ -99,12 +101,12 @@ func (driver *driver) detectCrashedWorkers(rosterSize int) {
 }
 
 // pollAwaitedWorkers reports no crash while workers keep arriving, or while most are missing. After an outage of the
-// network, the live workers have lost their connections too.
+// network, the live workers have lost their connections too. queryPresence returns nil for a server that timed out.
 func pollAwaitedWorkers(
 	ctx context.Context, rosterSize int, listAwaited func() []uint64,
 	queryPresence func(workerIDs []uint64) map[uint64]*pb.WorkerPresence, reportCrashes func(workerIDs []uint64),
 ) {
-	// A server that misses one query may still relay a worker, so its previous answer counts.
+	// A server that one query cannot reach may still relay a worker, so its previous answer counts.
 	answers := map[uint64]*pb.WorkerPresence{}
 	previousCount, timeSinceArrival := 0, time.Duration(0)
 	for contexts.Sleep(ctx, presencePollInterval) {
@@ -116,8 +118,13 @@ func pollAwaitedWorkers(
 		case len(awaitedIDs) != previousCount:
 			previousCount, timeSinceArrival = len(awaitedIDs), 0
 		case timeSinceArrival >= dispatch.MaxReconnectTimeout && 2*len(awaitedIDs) <= rosterSize:
-			maps.Copy(answers, queryPresence(awaitedIDs))
-			reportCrashes(listCrashedWorkers(answers))
+			hasTimedOut := false
+			for node, answer := range queryPresence(awaitedIDs) {
+				answers[node], hasTimedOut = cmp.Or(answer, answers[node]), hasTimedOut || answer == nil
+			}
+			if !hasTimedOut {
+				reportCrashes(listCrashedWorkers(answers))
+			}
 		}
 	}
 }
@@ -135,7 +142,11 @@ func (driver *driver) listAwaitedWorkers() []uint64 {
 
 func (driver *driver) queryPresence(workerIDs []uint64) map[uint64]*pb.WorkerPresence {
 	return queryAllNodes(driver, presenceTimeout, func(ctx context.Context, node uint64) (*pb.WorkerPresence, error) {
-		return driver.cluster.FindWorkers(ctx, node, workerIDs)
+		presence, err := driver.cluster.FindWorkers(ctx, node, workerIDs)
+		if status.Code(err) == codes.DeadlineExceeded {
+			err = nil
+		}
+		return presence, err
 	})
 }
 

@@ -39,12 +39,13 @@ func TestPollAwaitedWorkers_ReportsNoWorkerThatIsLikelyAlive(t *testing.T) {
 	const rosterSize = 4
 	for name, test := range map[string]struct {
 		// Server 1 has lost awaitedIDs. Server 2 has relayedIDs, and answers only the first query.
-		awaitedIDs, relayedIDs []uint64
-		isCrashExpected        bool
+		awaitedIDs, relayedIDs         []uint64
+		hasSlowServer, isCrashExpected bool
 	}{
-		"one worker has left":         {[]uint64{1}, nil, true},
-		"most workers have left":      {[]uint64{1, 2, 3}, nil, false},
-		"a relay misses some queries": {[]uint64{1}, []uint64{1}, false},
+		"one worker has left":            {[]uint64{1}, nil, false, true},
+		"most workers have left":         {[]uint64{1, 2, 3}, nil, false, false},
+		"a relay misses some queries":    {[]uint64{1}, []uint64{1}, false, false},
+		"a server never answers in time": {[]uint64{1}, nil, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -55,6 +56,9 @@ func TestPollAwaitedWorkers_ReportsNoWorkerThatIsLikelyAlive(t *testing.T) {
 					answers := map[uint64]*pb.WorkerPresence{1: {DisconnectedIds: workerIDs}}
 					if queryCount == 0 {
 						answers[2] = &pb.WorkerPresence{ConnectedIds: test.relayedIDs}
+					}
+					if test.hasSlowServer {
+						answers[3] = nil
 					}
 					queryCount++
 					return answers

@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -49,6 +50,8 @@ type Relay struct {
 
 	// latestSessions maps a worker id to its latest session number, until backlogTimeout after that session.
 	latestSessions sync.Map
+	// lateTimes maps a worker id to the time of its latest late heartbeat.
+	lateTimes *lru.Cache[uint64, *time.Time]
 
 	mutex sync.Mutex
 	// upstreams has the latest for each node that a worker has named as the coordinator.
@@ -57,7 +60,8 @@ type Relay struct {
 
 // New returns a relay that works until ctx ends.
 func New(ctx context.Context, config Config) *Relay {
-	return &Relay{ctx: ctx, config: config, upstreams: map[uint64]*upstream{}}
+	lateTimes, _ := lru.New[uint64, *time.Time](maxSlowWorkerCount) // Fails only for a size below 1.
+	return &Relay{ctx: ctx, config: config, lateTimes: lateTimes, upstreams: map[uint64]*upstream{}}
 }
 
 // ServeSession serves one session between a worker and the coordinator on nodeID.
@@ -97,7 +101,7 @@ func (relay *Relay) getUpstream(nodeID uint64, local Coordinator) *upstream {
 	if current := relay.upstreams[nodeID]; current != nil && current.ctx.Err() == nil {
 		return current
 	}
-	created := startUpstream(relay.ctx, &relay.config, nodeID, local)
+	created := relay.startUpstream(nodeID, local)
 	relay.upstreams[nodeID] = created
 	context.AfterFunc(created.ctx, func() {
 		relay.mutex.Lock()

@@ -36,15 +36,17 @@ var heartbeatFrame, silenceFrame = &pb.CoordinatorFrame{}, &pb.CoordinatorFrame{
 
 // session is one Schedule stream.
 type session struct {
-	upstream *upstream
-	id       uint64
-	stream   rpc.CoordinatorService_ScheduleServer
+	upstream     *upstream
+	id, workerID uint64
+	stream       rpc.CoordinatorService_ScheduleServer
 	// end passes its cause to the coordinator.
 	end context.CancelCauseFunc
 	// frames has the messages of a coordinator on another server. It also takes heartbeatFrame and silenceFrame.
 	frames *queue[*pb.CoordinatorFrame]
 
 	startTime time.Time
+	// lateTime is that of the worker's latest late heartbeat, or nil.
+	lateTime atomic.Pointer[time.Time]
 	// These have the time.Duration since startTime at which heartbeatFrame and silenceFrame are due.
 	heartbeatTime, silenceTime atomic.Int64
 	// sendMutex orders heartbeats with the messages of a coordinator in this process.
@@ -62,7 +64,10 @@ func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleSer
 	session := &session{
 		upstream: upstream, id: upstream.lastSessionID.Add(1), stream: stream, end: end,
 		frames: newQueue[*pb.CoordinatorFrame](), startTime: time.Now(),
+		workerID: first.GetAnnouncement().GetWorkerId(),
 	}
+	lateTime, _ := upstream.lateTimes.Get(session.workerID)
+	session.lateTime.Store(lateTime)
 	session.postponeHeartbeat(session.startTime, false)
 	upstream.sessions.Store(session.id, session)
 	defer upstream.sessions.Delete(session.id)
@@ -76,7 +81,7 @@ func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleSer
 	cause := context.Cause(streamCtx)
 	// A crash closes the connection. A worker that only cancels the stream is moving to another server.
 	if stream.Context().Err() != nil && transport.IsSocketOpen(stream.Context()) {
-		expireUnlessReplaced(end)
+		session.expireAfterCancel()
 	} else {
 		end(cause)
 	}
@@ -87,11 +92,19 @@ func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleSer
 }
 
 func (session *session) receiveMessages(deliver func(*pb.WorkerMessage)) error {
-	timer := inactivity.NewTimer(coordinator.SessionTimeout, func() { session.end(ErrSilent) })
+	normalTimer := inactivity.NewTimer(coordinator.SessionTimeout, session.endAsSilent)
+	slowTimer := inactivity.NewTimer(slowSessionTimeout, session.endAsSilent)
 	for {
+		timer, startTime := normalTimer, time.Now()
+		if session.isSlow() {
+			timer = slowTimer
+		}
 		timer.Reset()
 		message, err := session.stream.Recv()
 		timer.Stop() // Waiting for the coordinator does not count toward the timeout.
+		if time.Since(startTime) >= lateHeartbeatGap {
+			session.recordLateHeartbeat()
+		}
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/contexts"
@@ -24,6 +25,8 @@ const failoverDelay = 300 * time.Millisecond
 type upstream struct {
 	ctx    context.Context
 	config *Config
+	// lateTimes is that of the Relay.
+	lateTimes *lru.Cache[uint64, *time.Time]
 	// local is nil if the coordinator is another server, which frames then leads to.
 	local  Coordinator
 	frames frameSender[*pb.WorkerFrame]
@@ -43,8 +46,11 @@ type upstream struct {
 	forwarders sync.Map
 }
 
-func startUpstream(parent context.Context, config *Config, nodeID uint64, local Coordinator) *upstream {
-	upstream := &upstream{config: config, local: local, frames: newFrameSender[*pb.WorkerFrame]()}
+func (relay *Relay) startUpstream(nodeID uint64, local Coordinator) *upstream {
+	parent := relay.ctx
+	upstream := &upstream{
+		config: &relay.config, lateTimes: relay.lateTimes, local: local, frames: newFrameSender[*pb.WorkerFrame](),
+	}
 	if local != nil {
 		upstream.ctx, upstream.sessionCtx = local.Context(), local.Context()
 		go upstream.requestHeartbeats()

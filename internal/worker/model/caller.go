@@ -189,7 +189,11 @@ func encodeRequest(buffer []byte, request *world.Request) []byte {
 	for index := range request.Neighbors {
 		size += bytesPerNeighbor + len(request.Neighbors[index].ID) + len(request.Neighbors[index].Public)
 	}
-	return world.AppendRequest(slices.Grow(buffer[:0], size), request)
+	if cap(buffer) < size {
+		// slices.Grow would clear the buffer without preemption, and its page faults would delay the heartbeats.
+		buffer = make([]byte, 0, max(size, cap(buffer)*5/4))
+	}
+	return world.AppendRequest(buffer[:0], request)
 }
 
 // callService speaks the model protocol.
