@@ -95,7 +95,7 @@ func (h *harness) setBudget(limit history.Usage) {
 
 // sampleUsage adds the usage of a stopped run to the checked history, and returns it.
 func (h *harness) sampleUsage() history.Usage {
-	require.NoError(h.t, h.observer.SampleUsage(h.t.Context(), h.getMaxDuplicateCount() == 0))
+	require.NoError(h.t, h.observer.SampleUsage(h.t.Context(), h.maxDuplicateCount == 0 && !h.speculative))
 	return h.waitForStatus().Usage
 }
 

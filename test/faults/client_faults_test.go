@@ -59,13 +59,17 @@ func buildModelFault(name string, injected modelservice.Fault) fault {
 			isRunning := func(call history.Call) bool { return call.Outcome == history.Running }
 			return !slices.ContainsFunc(h.recorder.GetCalls(0)[:endIndex], isRunning)
 		})
-		for _, call := range h.recorder.GetCalls(0) {
-			if call.Outcome == history.Aborted {
-				h.maxDuplicateCount++
-			}
-		}
+		h.allowRepeatOfAbortedCalls()
 		require.Positive(h.t, h.maxDuplicateCount)
 	}, options{modelTimeout: shortModelTimeout}}
+}
+
+func (h *harness) allowRepeatOfAbortedCalls() {
+	for _, call := range h.recorder.GetCalls(0) {
+		if call.Outcome == history.Aborted && h.maxDuplicateCount != history.Unlimited {
+			h.maxDuplicateCount++
+		}
+	}
 }
 
 func limitRateDuring(h *harness, action func()) {

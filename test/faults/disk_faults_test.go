@@ -85,7 +85,7 @@ func buildDiskReplacement(replace func(*cluster.Process)) func(*harness, *cluste
 // replaceDiskWithoutLeader leaves the latest steps only on a server that is down.
 // If the server that lost them votes for the one that never had them, they are lost.
 func replaceDiskWithoutLeader(h *harness, replace func(*cluster.Process)) {
-	h.allowDuplicates()
+	h.allowOneDuplicatePerAgent()
 	leader, followers := h.FindReplicas(0)
 	damaged, lagging := followers[0], followers[1]
 	h.Isolate(lagging)

@@ -12,13 +12,14 @@
 //  2. No two reads of a record differ, saved_steps never falls, and the model received only exported states
 //     (unless prediction is on).
 //  3. Every served body equals the export. No request gets 404, or 409 for a step that was reported as saved.
+//     After the recovery, every server serves reads, and what was served beyond the export is served again.
 //  4. No call of step s starts before the model has returned every record of step s - 64.
 //  5. min_step advances during the fault, and never stays unchanged for 20 s while a majority exists.
 //
 // It also checks the calls. Equal idempotency keys had equal bodies, no idle step took a call, budgets hold by
 // the model's own count, and the reported usage covers what the model billed. Repeated calls are limited as in
-// docs/reference/guarantees.md, except that a partition or a silent server may repeat one call for each agent.
-// Overlapping faults, a crash of all processes, a rewind and speculation have no such limit.
+// docs/reference/guarantees.md, where a fault that can cut off every worker may repeat one call for each agent.
+// Hedges and predictions have their own budgets. The observations before a rollback are compared with each other.
 //
 // # The matrix
 //

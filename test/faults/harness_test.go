@@ -379,15 +379,8 @@ func (h *harness) requireInitialPlacement(unreachable ...*cluster.Process) {
 	}
 }
 
-func (h *harness) getMaxDuplicateCount() int {
-	if h.speculative {
-		return history.Unlimited
-	}
-	return h.maxDuplicateCount
-}
-
 func (h *harness) checkHistory() (*history.Report, error) {
-	return h.observer.Check(h.t.Context(), h.getMaxDuplicateCount())
+	return h.observer.Check(h.t.Context(), h.maxDuplicateCount)
 }
 
 // requirePromises requires that the whole cluster has recovered and that the history has no violation.

@@ -24,6 +24,8 @@ var mixedCases = []targetedFault{
 	{fault{"crashes_during_recovery", crashDuringRecovery, withFaultyDisks},
 		listPlazas(varyingModel, threeOnThree, fiveOnFive)},
 	{fault{"temporal_blocks", interruptTemporalBlocks, withPrefixCache}, listPlazas(varyingModel, threeOnThree)},
+	{fault{"random_minority_faults", injectRandomMinorityFaults, withFaultyDisks},
+		listPlazas(varyingModel, oneOnThree, fiveOnFive)},
 }
 
 var withPrefixCache = options{
@@ -65,7 +67,7 @@ func failOverAndCutPower(h *harness) {
 
 // overlapMinorityFaults requires progress while the coordinator, three of the four workers and the model all fail.
 func overlapMinorityFaults(h *harness) {
-	h.allowDuplicates()
+	h.allowOneDuplicatePerAgent()
 	leader, followers := h.FindReplicas(0)
 	h.service.SetFault(modelservice.CloseMidBody, 200)
 	h.Isolate(h.Workers[0])
@@ -82,6 +84,7 @@ func overlapMinorityFaults(h *harness) {
 	startProcesses(leader, h.Workers[2])
 	h.HealNetwork()
 	h.service.ClearFault()
+	h.allowRepeatOfAbortedCalls()
 }
 
 // crashDuringRecovery interrupts the recovery from a power loss at later and later points. The workers live.
@@ -123,7 +126,7 @@ func runRandomRounds(h *harness, inject func(*harness, *rand.Rand, *cluster.Proc
 		erasable := h.Servers[random.IntN(h.serverCount)]
 		h.recorder.RecordOutage(func() {
 			for range faultsPerRound {
-				h.allowDuplicates()
+				h.allowOneDuplicatePerAgent()
 				inject(h, random, erasable)
 				time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
 			}
@@ -135,7 +138,28 @@ func runRandomRounds(h *harness, inject func(*harness, *rand.Rand, *cluster.Proc
 }
 
 func injectRandomFault(h *harness, random *rand.Rand, erasable *cluster.Process) {
-	server, worker := h.Servers[random.IntN(h.serverCount)], h.Workers[random.IntN(h.workerCount)]
+	injectRandomFaultInto(h, random, h.Servers[random.IntN(h.serverCount)], h.Workers[random.IntN(h.workerCount)],
+		erasable)
+}
+
+// injectRandomMinorityFaults requires progress before any repair. It spares all servers but one, and one worker.
+func injectRandomMinorityFaults(h *harness) {
+	const roundCount, faultsPerRound = 3, 6
+	random := h.newRandom("")
+	for range roundCount {
+		server := h.findLeader()
+		for range faultsPerRound {
+			h.allowOneDuplicatePerAgent()
+			injectRandomFaultInto(h, random, server, h.Workers[1+random.IntN(h.workerCount-1)], server)
+			time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
+		}
+		h.requireProgress()
+		repairFaults(h)
+		h.WaitUntilReady()
+	}
+}
+
+func injectRandomFaultInto(h *harness, random *rand.Rand, server, worker, erasable *cluster.Process) {
 	switch random.IntN(11) {
 	case 0:
 		cluster.CutPower(server)

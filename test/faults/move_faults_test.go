@@ -131,9 +131,12 @@ func interruptMoves(h *harness, interrupt func(*harness, move), rounds []moveRou
 }
 
 // slowDisksDuring stretches each phase of a move from milliseconds to at least faultyfs.SlowSyncDelay.
+// Saving must continue, though with longer pauses than maxSavingPause.
 func slowDisksDuring(h *harness, action func()) {
 	h.recorder.RecordOutage(func() {
 		setDiskFaults(h, faultyfs.Slow)
+		answeredCount := h.recorder.GetFrontier().AnsweredCount
+		h.WaitUntil("a later response is saved", func() bool { return h.getStatus().CountSavedCalls() > answeredCount })
 		action()
 		setDiskFaults(h, faultyfs.NoFault)
 	})

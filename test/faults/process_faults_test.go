@@ -93,7 +93,7 @@ func killMajority(h *harness) {
 }
 
 func crashEverything(h *harness, crashServers func(...*cluster.Process)) {
-	h.allowDuplicates()
+	h.allowOneDuplicatePerAgent()
 	crashServers(h.Servers...)
 	cluster.Kill(h.Workers...)
 	startProcesses(h.GetOthers()...)
@@ -161,10 +161,19 @@ func (h *harness) findBusiestWorker() *cluster.Process {
 	})
 }
 
-func killWorkers(h *harness, workers []*cluster.Process) {
+// prepareWorkerLoss allows the repetition of one call for each slot of workers. With speculation, they may also hold
+// the unsaved result of any agent.
+func (h *harness) prepareWorkerLoss(workers []*cluster.Process) {
 	h.fillSlots(workers)
 	h.maxDuplicateCount = len(workers) * h.slotCount
+	if h.speculative {
+		h.maxDuplicateCount = h.agentCount
+	}
 	h.recordWorkerLoss(len(workers), h.slotCount, false)
+}
+
+func killWorkers(h *harness, workers []*cluster.Process) {
+	h.prepareWorkerLoss(workers)
 	cluster.Kill(workers...)
 	h.service.ClearFault()
 	h.requireProgress()
@@ -173,9 +182,7 @@ func killWorkers(h *harness, workers []*cluster.Process) {
 
 // pauseWorkers lets the model answer paused workers, which wake after others have saved the same steps.
 func pauseWorkers(h *harness, workers []*cluster.Process) {
-	h.fillSlots(workers)
-	h.maxDuplicateCount = len(workers) * h.slotCount
-	h.recordWorkerLoss(len(workers), h.slotCount, false)
+	h.prepareWorkerLoss(workers)
 	pauseDuring(func() {
 		h.service.ClearFault()
 		sleepThroughTimeouts()

@@ -58,11 +58,13 @@ var pauseStepRollbackCases = []targetedFault{
 // takeSnapshots backs up servers at one instant, and returns a step that every backup has.
 func takeSnapshots(h *harness, servers []*cluster.Process) (keptStep int) {
 	keptStep = h.getStatus().MinStep
-	pauseDuring(func() {
-		for _, server := range servers {
-			server.BackUpDisk()
-		}
-	}, servers...)
+	h.recorder.RecordOutage(func() {
+		pauseDuring(func() {
+			for _, server := range servers {
+				server.BackUpDisk()
+			}
+		}, servers...)
+	})
 	return keptStep
 }
 
@@ -258,7 +260,7 @@ func mixPausedHistories(h *harness) {
 
 // repairCut accepts a run that continues by itself. The check of its records shows whether that was right.
 func repairCut(h *harness, keptStep int, rewind func(*harness)) {
-	h.allowDuplicates()
+	h.allowOneDuplicatePerAgent()
 	minStep := h.waitForStatus().MinStep
 	h.WaitUntil("the run pauses or advances", func() bool {
 		return h.getStatus().State == "paused" || h.getStatus().MinStep >= minStep+3

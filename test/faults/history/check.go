@@ -17,10 +17,11 @@ type Limits struct {
 	MaxStall, MaxSavingPause time.Duration
 	// ShardCount, unless it is 0, applies MaxSavingPause to each shard too. That needs Initial, and no speculation.
 	ShardCount int
-	// MaxDuplicateCount is 0 only if no worker was lost, and then the reported usage must be exact.
+	// MaxDuplicateCount is 0 only if no worker was lost. Without speculation, the reported usage must then be exact.
 	MaxDuplicateCount int
 	// SlotCount is the number of calls that may be in flight when a token budget is reached.
-	SlotCount int
+	SlotCount    int
+	ModelTimeout time.Duration
 }
 
 type checker struct {
@@ -50,12 +51,13 @@ func Check(history History, limits Limits) *Report {
 	if history.Export == nil {
 		history.Export, history.Initial = &Export{}, nil
 	}
-	history.dropRolledBackObservations()
 	checker := checker{History: &history, Report: &Report{
 		ViolationCounts: map[Property]int{}, examples: map[Property][]string{},
 		RecordCount: len(history.Export.records) * len(history.Export.ids),
 		CallCount:   len(history.Calls), StatusCount: len(history.Statuses),
 	}}
+	checkBeforeRollback(history, limits, checker.Report)
+	history.dropRolledBackObservations()
 	if history.IsUnreadable {
 		checker.addViolation(Durability, "steps that were reported as saved cannot be exported from any server")
 	}
@@ -68,15 +70,16 @@ func Check(history History, limits Limits) *Report {
 	checker.checkIdleStepCounts()
 	checker.checkServedReads()
 	checker.checkRefusedReads()
+	checker.checkAvailability()
 	checker.checkStatusOrder()
 	checker.checkCompletion()
 	checker.checkSkew()
 	checker.checkProgress(limits)
 	checker.checkHeaders()
 	checker.checkDuplicates(limits.MaxDuplicateCount)
-	checker.checkUsage(limits.MaxDuplicateCount == 0)
+	checker.checkUsage(limits.MaxDuplicateCount == 0 && !history.Speculative)
 	checker.checkLiveCallCounts()
-	checker.checkBudgets(limits.SlotCount)
+	checker.checkBudgets(limits)
 	checker.checkSpeculationBudgets()
 	return checker.Report
 }
@@ -249,13 +252,22 @@ func (checker *checker) checkHeaders() {
 }
 
 // checkDuplicates lets a rollback discard a finished call, but not a running one whose input is still true.
+// Each hedge and prediction has a key of its own, and counts toward checkSpeculationBudgets instead.
 func (checker *checker) checkDuplicates(maxDuplicateCount int) {
-	previousCalls := map[AgentStep]*Call{}
+	type variant struct {
+		AgentStep
+		keyHash uint64
+	}
+	previousCalls := map[variant]*Call{}
 	for call, agent := range checker.iterateExportedCalls {
 		if call.Outcome == Rejected || call.InputHash != checker.replayed[call.Step][agent].inputHash {
 			continue
 		}
-		if previous := previousCalls[call.AgentStep]; previous != nil {
+		key := variant{AgentStep: call.AgentStep}
+		if checker.Speculative {
+			key.keyHash = call.KeyHash
+		}
+		if previous := previousCalls[key]; previous != nil {
 			checker.DuplicateCount++
 			if maxDuplicateCount != Unlimited && checker.DuplicateCount > maxDuplicateCount {
 				checker.addViolation(Duplicates,
@@ -266,7 +278,7 @@ func (checker *checker) checkDuplicates(maxDuplicateCount int) {
 		}
 		isRolledBack := call.Outcome != Running && checker.Rollback.covers(call.Step, call.End)
 		if call.Outcome != Failed && !isRolledBack {
-			previousCalls[call.AgentStep] = call
+			previousCalls[key] = call
 		}
 	}
 }

@@ -85,6 +85,21 @@ func (checker *checker) checkRefusedReads() {
 	}
 }
 
+// checkAvailability bounds the 503s and timeouts that every other check accepts.
+func (checker *checker) checkAvailability() {
+	for _, read := range checker.Reads {
+		if read.IsFinal && !read.isServed() {
+			checker.addViolation(ExactReads, "%v: the step is saved and the cluster has recovered", read)
+		}
+	}
+	for _, failure := range checker.StatusFailures {
+		if failure.StatusCode != http.StatusServiceUnavailable {
+			checker.addViolation(ExactReads, "%s answered %d without the run's status at %v",
+				failure.Server, failure.StatusCode, failure.Start)
+		}
+	}
+}
+
 func (checker *checker) checkStatusOrder() {
 	savedSteps := checker.buildSavedSteps()
 	for _, status := range checker.Statuses {

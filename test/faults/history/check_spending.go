@@ -113,7 +113,7 @@ func (checker *checker) checkLiveCallCounts() {
 }
 
 // checkBudgets relies on the model's own count, in which a call without a valid response costs as much as any other.
-func (checker *checker) checkBudgets(slotCount int) {
+func (checker *checker) checkBudgets(limits Limits) {
 	for index, budget := range checker.Budgets {
 		end := never
 		if index+1 < len(checker.Budgets) {
@@ -123,11 +123,25 @@ func (checker *checker) checkBudgets(slotCount int) {
 		if limit := budget.Limit.Calls; limit > 0 && float64(billedCount) > limit {
 			checker.addViolation(Spending, "the model billed %d calls under a budget of %v", billedCount, limit)
 		}
-		if limit := budget.Limit.Tokens; limit > 0 && float64((billedCount-slotCount)*TokensPerCall) > limit {
-			checker.addViolation(Spending, "the model billed %d tokens under a budget of %v, with %d slots",
-				billedCount*TokensPerCall, limit, slotCount)
+		excessCount := checker.computeMaxExcess(limits, end)
+		if limit := budget.Limit.Tokens; limit > 0 && float64((billedCount-excessCount)*TokensPerCall) > limit {
+			checker.addViolation(Spending, "the model billed %d tokens, over %d calls more than the budget of %v",
+				billedCount*TokensPerCall, excessCount, limit)
 		}
 	}
+}
+
+// computeMaxExcess returns the calls by which docs/guides/budgets.md lets a run pass an estimated budget until end.
+// The model sees a timeout as an aborted call, whose arrival may have been delayed.
+func (history *History) computeMaxExcess(limits Limits, end Time) (callCount int) {
+	const minExcessCount = 8
+	timeoutCount := 0
+	for _, call := range history.Calls {
+		if call.Outcome == Aborted && call.End < end && call.End-call.Start >= limits.ModelTimeout/2 {
+			timeoutCount++
+		}
+	}
+	return max(minExcessCount, min(timeoutCount, limits.SlotCount))
 }
 
 // SpeculationBudget is the number of hedges, and that of discarded predictions, that each saved call permits.

@@ -70,16 +70,28 @@ func TestCheckEnforcesEachBudgetUntilTheNext(t *testing.T) {
 	setBudget := func(limit Usage, end Time) func(*History) {
 		return func(h *History) { h.Budgets = []Budget{{0, limit}, {end, Usage{}}} }
 	}
-	minTokens := float64((validCallCount - defaultLimits.SlotCount) * TokensPerCall)
+	minTokens := float64((validCallCount - 8) * TokensPerCall)
+	addTimeouts := func(count int, duration Time) func(*History) {
+		return func(h *History) {
+			for range count {
+				call := repeatCall(h, Aborted)
+				call.Step, call.Start, call.End = lastStep+1, 40, 40+duration
+			}
+			h.Budgets = []Budget{{0, Usage{Tokens: validCallCount * TokensPerCall}}}
+		}
+	}
 	requireViolations(t, defaultLimits, mutations{
+		"10 timeouts":    addTimeouts(10, defaultLimits.ModelTimeout),
 		"calls":          setBudget(Usage{Calls: validCallCount}, 50),
 		"tokens":         setBudget(Usage{Tokens: minTokens}, 50),
 		"raised in time": setBudget(Usage{Calls: 6}, 30),
 	})
 	requireViolations(t, defaultLimits, mutations{
-		"calls exceeded":  setBudget(Usage{Calls: validCallCount - 1}, 50),
-		"tokens exceeded": setBudget(Usage{Tokens: minTokens - 1}, 50),
-		"raised too late": setBudget(Usage{Calls: 6}, 31),
+		"calls exceeded":      setBudget(Usage{Calls: validCallCount - 1}, 50),
+		"tokens exceeded":     setBudget(Usage{Tokens: minTokens - 1}, 50),
+		"9 crashed calls":     addTimeouts(9, 1),
+		"more than the slots": addTimeouts(11, defaultLimits.ModelTimeout),
+		"raised too late":     setBudget(Usage{Calls: 6}, 31),
 		"timeout is billed": func(h *History) {
 			repeatCall(h, Aborted)
 			h.Budgets = []Budget{{0, Usage{Tokens: minTokens}}}
@@ -98,7 +110,7 @@ func TestCheckEnforcesTheSpeculationBudgets(t *testing.T) {
 			reportUsage("paused", float64(count), 0)(h)
 		}
 	}
-	limits := Limits{MaxStall: defaultLimits.MaxStall, MaxDuplicateCount: Unlimited}
+	limits := Limits{MaxStall: defaultLimits.MaxStall}
 	requireViolations(t, limits, mutations{"8 extra": addExtraCalls(8, 0), "4 wrong": addExtraCalls(4, 1)})
 	requireViolations(t, limits, mutations{"9 extra": addExtraCalls(9, 0), "5 wrong": addExtraCalls(5, 1)}, Spending)
 }

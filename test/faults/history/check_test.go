@@ -91,7 +91,7 @@ func repeatCall(history *History, outcome Outcome) *Call {
 // mutations maps the name of a subtest to its change of the valid history.
 type mutations map[string]func(*History)
 
-var defaultLimits = Limits{MaxStall: 20, MaxDuplicateCount: 1, SlotCount: 2}
+var defaultLimits = Limits{MaxStall: 20, MaxDuplicateCount: 1, SlotCount: 10, ModelTimeout: 10}
 
 // requireViolations requires that each mutation violates exactly the expected properties.
 func requireViolations(t *testing.T, limits Limits, changes mutations, expected ...Property) {
@@ -113,6 +113,7 @@ func TestCheckAcceptsValidHistories(t *testing.T) {
 		"stall within outage":     func(h *History) { h.Observed.End, h.Outages = 70, []Interval{{40, 60}} },
 		"idle after completion":   func(h *History) { h.Observed.End, h.Statuses[2].State = 70, "completed" },
 		"unbilled retries":        func(h *History) { repeatCall(h, Rejected); repeatCall(h, Rejected) },
+		"503 for the status":      func(h *History) { h.StatusFailures = []StatusFailure{{StatusCode: 503}} },
 		"retries after 5xx": func(h *History) {
 			repeatCall(h, Failed)
 			repeatCall(h, Answered)
@@ -147,14 +148,18 @@ func TestCheckFindsLostSteps(t *testing.T) {
 
 func TestCheckFindsWrongReads(t *testing.T) {
 	requireViolations(t, defaultLimits, mutations{
-		"wrong record":       func(h *History) { h.Reads[0].BodyHash++ },
-		"early completion":   func(h *History) { h.Statuses[2].State, h.Statuses[2].StepCount = "completed", 4 },
-		"wrong snapshot":     func(h *History) { h.Reads[1].BodyHash++ },
-		"early snapshot":     func(h *History) { h.Reads[1].End = 22 },
-		"409 after record":   func(h *History) { h.Reads[2].Start = 23 },
-		"409 after snapshot": func(h *History) { h.Reads[3].Start = 26 },
-		"409 after status":   func(h *History) { h.Reads[4].StatusCode = 409 },
-		"404":                func(h *History) { h.Reads[2].StatusCode = 404 },
+		"wrong record":        func(h *History) { h.Reads[0].BodyHash++ },
+		"early completion":    func(h *History) { h.Statuses[2].State, h.Statuses[2].StepCount = "completed", 4 },
+		"wrong snapshot":      func(h *History) { h.Reads[1].BodyHash++ },
+		"early snapshot":      func(h *History) { h.Reads[1].End = 22 },
+		"409 after record":    func(h *History) { h.Reads[2].Start = 23 },
+		"409 after snapshot":  func(h *History) { h.Reads[3].Start = 26 },
+		"409 after status":    func(h *History) { h.Reads[4].StatusCode = 409 },
+		"404 for the status":  func(h *History) { h.StatusFailures = []StatusFailure{{StatusCode: 404}} },
+		"invalid status":      func(h *History) { h.StatusFailures = []StatusFailure{{StatusCode: 200}} },
+		"503 after recovery":  func(h *History) { h.Reads[4].IsFinal = true },
+		"hung after recovery": func(h *History) { h.Reads[4].IsFinal, h.Reads[4].StatusCode = true, 0 },
+		"404":                 func(h *History) { h.Reads[2].StatusCode = 404 },
 	}, ExactReads)
 }
 
@@ -184,6 +189,11 @@ func TestCheckFindsDuplicateCalls(t *testing.T) {
 	requireViolations(t, defaultLimits, mutations{
 		"aborted and answered": func(h *History) { repeatCall(h, Aborted); repeatCall(h, Answered) },
 		"failed and cached":    func(h *History) { repeatCall(h, Failed); repeatCall(h, Cached) },
+		"same key with speculation": func(h *History) {
+			h.Speculative = true
+			repeatCall(h, Aborted)
+			repeatCall(h, Answered)
+		},
 	}, Duplicates)
 }
 

@@ -68,6 +68,16 @@ type Read struct {
 	Start, End Time
 	StatusCode int
 	BodyHash   uint64
+	// IsFinal marks the last attempt at a saved step after the cluster has recovered. Its StatusCode is 0 if it got no
+	// complete response.
+	IsFinal bool
+}
+
+// StatusFailure is one complete response to a request for the run's status that has no valid status.
+type StatusFailure struct {
+	Server     string
+	Start      Time
+	StatusCode int
 }
 
 // Status is one successful response to a request for the run's status.
@@ -149,9 +159,10 @@ type History struct {
 	// Initial holds the submitted agents in id order; nil if the product generated them.
 	Initial []State
 
-	Calls    []Call // ordered by Start
-	Reads    []Read
-	Statuses []Status // ordered by End
+	Calls          []Call // ordered by Start
+	Reads          []Read
+	Statuses       []Status // ordered by End
+	StatusFailures []StatusFailure
 	// Outages are the periods in which progress is not promised.
 	Outages []Interval
 	// Observed is the period in which the readers ran.
@@ -162,6 +173,8 @@ type History struct {
 	Rollback          Rollback
 	Upgrade           Upgrade
 	WorkerLosses      []WorkerLoss
+	// FirstRollbackTime precedes Rollback.Time if there were several. No response before it may show a loss.
+	FirstRollbackTime Time
 
 	// Export is the saved history. Events at later steps are not compared with it.
 	Export *Export

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -80,6 +81,13 @@ func (recorder *Recorder) AddStatus(status Status) {
 	}
 }
 
+// AddStatusFailure records a status request that was refused, or whose response is invalid.
+func (recorder *Recorder) AddStatusFailure(failure StatusFailure) {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	recorder.history.StatusFailures = append(recorder.history.StatusFailures, failure)
+}
+
 // AddQuiescentStatus records a status whose usage must account for every call so far.
 func (recorder *Recorder) AddQuiescentStatus(status Status) {
 	recorder.mutex.Lock()
@@ -100,6 +108,7 @@ func (recorder *Recorder) RecordRollback(keptStep int) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
 	recorder.history.Rollback, recorder.frontier.Status = Rollback{recorder.GetTime(), keptStep}, Status{}
+	recorder.history.FirstRollbackTime = cmp.Or(recorder.history.FirstRollbackTime, recorder.history.Rollback.Time)
 }
 
 // RecordUpgrade records that every process of the first release has stopped.

@@ -42,6 +42,7 @@ type Report struct {
 	MessageCounts
 	RecordCount, CallCount int
 	// DuplicateCount is the number of billed calls with the lockstep input, beyond the first of each step.
+	// Hedges and predictions do not count.
 	DuplicateCount int
 	// MispredictedCount is the number of calls with any other input.
 	MispredictedCount                                           int

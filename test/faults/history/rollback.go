@@ -17,3 +17,28 @@ func (history *History) dropRolledBackObservations() {
 		func(status Status) bool { return status.Start < rollback.Time })
 	history.Observed.Start = max(history.Observed.Start, rollback.Time)
 }
+
+// checkBeforeRollback compares the observations that precede the first rollback with each other.
+func checkBeforeRollback(history History, limits Limits, report *Report) {
+	end := history.FirstRollbackTime
+	history.Reads = slices.DeleteFunc(slices.Clone(history.Reads), func(read Read) bool { return read.End >= end })
+	history.Statuses = slices.DeleteFunc(slices.Clone(history.Statuses),
+		func(status Status) bool { return status.End >= end })
+	if len(history.Statuses) == 0 {
+		return
+	}
+	history.Export, history.Rollback = &Export{}, Rollback{}
+	checker := checker{History: &history, Report: report}
+	checker.checkInputsWereSaved()
+	checker.checkServedReads()
+	checker.checkRefusedReads()
+	checker.checkStatusOrder()
+	checker.checkCompletion()
+	checker.checkSkew()
+	checker.checkLiveCallCounts()
+	// The disks are replaced after the last status. A restored run has a later observer.
+	history.Observed.End = history.Statuses[len(history.Statuses)-1].End
+	if history.Observed.Start < history.Observed.End {
+		checker.checkProgress(limits)
+	}
+}

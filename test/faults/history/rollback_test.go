@@ -46,3 +46,21 @@ func TestRollbackExemptsOnlyTheAbandonedSteps(t *testing.T) {
 		requireViolations(t, limits, mutations{name: rollBack(testCase.change)}, testCase.expected...)
 	}
 }
+
+func TestRollbackDoesNotExemptTheObservationsBeforeIt(t *testing.T) {
+	requireBeforeRollback := func(name string, change func(*History), expected ...Property) {
+		requireViolations(t, defaultLimits, mutations{name: func(h *History) {
+			h.Rollback, h.FirstRollbackTime = Rollback{Time: 40}, 40
+			change(h)
+		}}, expected...)
+	}
+	requireBeforeRollback("valid", func(*History) {})
+	requireBeforeRollback("between two rollbacks",
+		func(h *History) { h.FirstRollbackTime, h.Statuses[1].SavedSteps = 30, 10 })
+	requireBeforeRollback("saved_steps falls", func(h *History) { h.Statuses[1].SavedSteps = 10 }, Durability)
+	requireBeforeRollback("record changes", func(h *History) { h.Reads[2].StatusCode = 200 }, Durability)
+	requireBeforeRollback("404", func(h *History) { h.Reads[2].StatusCode = 404 }, ExactReads)
+	requireBeforeRollback("skew", func(h *History) { h.Statuses[0].MaxStep = 3 }, SkewLimit)
+	requireBeforeRollback("stall", func(h *History) { h.Statuses = h.Statuses[1:] }, Progress)
+	requireBeforeRollback("omitted call", func(h *History) { h.Statuses[1].Usage.Calls = 5 }, Accounting)
+}

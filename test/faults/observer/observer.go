@@ -155,17 +155,19 @@ func (observer *Observer) Check(ctx context.Context, maxDuplicateCount int) (*hi
 	}
 	ctx, cancel := context.WithDeadline(ctx, start.Add(checkTimeout))
 	defer cancel()
-	isUsageExact := maxDuplicateCount == 0
+	isUsageExact := maxDuplicateCount == 0 && !config.Scenario.Speculative
 	if err == nil && lastStep == config.Scenario.StepCount {
 		err = observer.RunCommand(ctx, "wait", config.RunID)
 	} else if err == nil {
 		err = errors.Join(observer.samplePausedUsage(ctx, isUsageExact),
 			observer.RunCommand(ctx, "cancel", config.RunID))
 	}
-	export, exportError := observer.compareExports(ctx, min(lastStep, observer.recorder.GetFrontier().Status.MinStep))
+	exportedStep := min(lastStep, observer.recorder.GetFrontier().Status.MinStep)
+	export, exportError := observer.compareExports(ctx, exportedStep)
 	isUnreadable := err == nil && export == nil
 	err = errors.Join(err, exportError)
 	if err == nil {
+		observer.recordFinalReads(ctx, exportedStep)
 		err = errors.Join(observer.RunCommand(ctx, "verify", config.RunID), observer.SampleUsage(ctx, isUsageExact))
 	}
 
@@ -174,7 +176,8 @@ func (observer *Observer) Check(ctx context.Context, maxDuplicateCount int) (*hi
 	recorded.Export, recorded.IsUnreadable = export, isUnreadable
 	config.Scenario.describe(recorded)
 	limits := history.Limits{MaxStall: config.MaxStall, MaxDuplicateCount: maxDuplicateCount,
-		MaxSavingPause: config.MaxSavingPause, ShardCount: config.ShardCount, SlotCount: config.SlotCount}
+		MaxSavingPause: config.MaxSavingPause, ShardCount: config.ShardCount, SlotCount: config.SlotCount,
+		ModelTimeout: config.Scenario.ModelTimeout}
 	return history.Check(*recorded, limits), err
 }
 

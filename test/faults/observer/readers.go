@@ -2,6 +2,7 @@ package observer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -93,6 +94,10 @@ func (observer *Observer) fetchStatus(ctx context.Context, server string) (statu
 	status = history.Status{Server: server, Start: observer.recorder.GetTime()}
 	statusCode, body, err := observer.fetchRunPath(ctx, server, "")
 	isServed = err == nil && statusCode == http.StatusOK && history.DecodeJSON(body, &status) == nil
+	if err == nil && !isServed {
+		observer.recorder.AddStatusFailure(
+			history.StatusFailure{Server: server, Start: status.Start, StatusCode: statusCode})
+	}
 	return status, isServed
 }
 
@@ -157,18 +162,59 @@ func (observer *Observer) ReadFromAllServers(ctx context.Context, keys ...histor
 
 // recordRead omits failed connections and aborted streams, which make no claim about the run.
 func (observer *Observer) recordRead(ctx context.Context, server string, key history.AgentStep, query string) {
+	if read := observer.fetchRead(ctx, server, key, query); read.StatusCode != 0 {
+		observer.recorder.AddRead(read)
+	}
+}
+
+// recordFinalReads has each active server serve a snapshot and a record. It also repeats the reads above lastStep,
+// which the export does not cover. Unanswered reads are repeated until none has been answered for MaxStall.
+func (observer *Observer) recordFinalReads(ctx context.Context, lastStep int) {
+	servers, timeout := observer.config.GetActiveServers(), observer.config.MaxStall
+	recordFinalRead := func(server string, key history.AgentStep) {
+		var read history.Read
+		isAnswered := waitUntil(timeout, func() bool {
+			read = observer.fetchRead(ctx, server, key, "")
+			return read.StatusCode != 0 && read.StatusCode != http.StatusServiceUnavailable
+		})
+		if !isAnswered {
+			timeout = 0
+		}
+		read.IsFinal = true
+		observer.recorder.AddRead(read)
+	}
+	recordKey, repeatedKeys := history.AgentStep{Step: lastStep}, map[history.AgentStep]bool{}
+	recorded := observer.recorder.GetHistory()
+	for _, read := range recorded.Reads {
+		recordKey.Agent = cmp.Or(read.Agent, recordKey.Agent)
+		isSaved := read.StatusCode == http.StatusOK && read.Start >= recorded.Rollback.Time
+		if isSaved && read.Step > lastStep && !repeatedKeys[read.AgentStep] {
+			repeatedKeys[read.AgentStep] = true
+			recordFinalRead(servers[len(repeatedKeys)%len(servers)], read.AgentStep)
+		}
+	}
+	for _, server := range servers {
+		recordFinalRead(server, history.AgentStep{Step: lastStep})
+		recordFinalRead(server, recordKey)
+	}
+}
+
+// fetchRead returns StatusCode 0 unless the response is complete.
+func (observer *Observer) fetchRead(
+	ctx context.Context, server string, key history.AgentStep, query string,
+) history.Read {
 	path := fmt.Sprintf("snapshots/%d%s", key.Step, query)
 	if key.Agent != "" {
 		path = fmt.Sprintf("agents/%s/steps/%d%s", url.PathEscape(key.Agent), key.Step, query)
 	}
-	start := observer.recorder.GetTime()
+	read := history.Read{AgentStep: key, Server: server, Start: observer.recorder.GetTime()}
 	statusCode, body, err := observer.fetchRunPath(ctx, server, "/"+path)
 	if err != nil {
-		return
+		return read
 	}
 	if key.Agent != "" {
 		body = bytes.TrimSuffix(body, []byte("\n"))
 	}
-	observer.recorder.AddRead(history.Read{AgentStep: key, Server: server, Start: start, StatusCode: statusCode,
-		BodyHash: xxhash.Sum64(body)})
+	read.StatusCode, read.BodyHash = statusCode, xxhash.Sum64(body)
+	return read
 }
