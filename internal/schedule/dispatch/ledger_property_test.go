@@ -31,6 +31,8 @@ type billingCase struct {
 	// losesWorkers lets workers crash, stay away past every timeout, and deliver old announcements.
 	losesWorkers                            bool
 	hasBilledFailures, speculates, canceled bool
+	// hasUnevenCosts also lets responses omit their usage, and resubmits the model.
+	hasUnevenCosts, isExact bool
 	// These break an assumption of the ledger, to show that the checks can fail.
 	announcesNoCount, acknowledgesBeforeSaving, hidesRefunds bool
 }
@@ -50,6 +52,7 @@ type billingCluster struct {
 	workers      []*billingWorker
 
 	billedCount int64
+	costs       unevenCosts
 	// trialCount counts the starts and resumes before any cost was known.
 	trialCount int64
 	hasEnded   bool
@@ -79,6 +82,8 @@ type billingWorker struct {
 
 type billingCall struct {
 	Start
+	// maxCost is max_usage_per_call in the settings of the task.
+	maxCost float64
 	// report is nil until the model has the request.
 	report               *pb.CallReport
 	isReported, canceled bool
@@ -177,9 +182,10 @@ func (cluster *billingCluster) stepCoordinator(coordinator *billingCoordinator) 
 	requeueLostCalls(coordinator.Dispatcher, decisions)
 	for _, start := range decisions.Starts {
 		if session := coordinator.sessions[start.Worker]; !start.Recheck {
+			call := &billingCall{Start: start, maxCost: run.model.GetMaxUsagePerCall()["tokens"]}
 			session.toWorker = append(session.toWorker, func() {
 				session.worker.callCount++
-				session.worker.calls = append(session.worker.calls, &billingCall{Start: start})
+				session.worker.calls = append(session.worker.calls, call)
 			})
 		}
 	}
@@ -273,6 +279,9 @@ func (cluster *billingCluster) stepCall(worker *billingWorker, call *billingCall
 		call.report = &pb.CallReport{Outcome: pb.Outcome_OUTCOME_CANCELED, Unbilled: true}
 	case call.report == nil:
 		call.report = cluster.callModel()
+		if cluster.hasUnevenCosts && call.report.MayBeBilled() {
+			cluster.chargeUnevenCost(call)
+		}
 	case !call.isReported:
 		if !call.report.MayBeBilled() && cluster.hidesRefunds {
 			call.report.Outcome = pb.Outcome_OUTCOME_FAILED
@@ -289,6 +298,7 @@ func (cluster *billingCluster) stepCall(worker *billingWorker, call *billingCall
 	case !call.Predicted:
 		cluster.savedSteps = append(cluster.savedSteps, call.AgentStep)
 		cluster.progress = addRecord(cluster.progress, call.report.Usage)
+		cluster.costs.unsavedExcess -= max(0, call.report.Usage["tokens"]-minUnevenCost)
 	}
 	return false
 }
@@ -325,6 +335,8 @@ func (cluster *billingCluster) step() {
 	switch draw, worker := cluster.random.IntN(100), cluster.workers[index]; {
 	case draw < 2 && !cluster.hasEnded:
 		cluster.injectFault(index)
+	case draw == 2 && cluster.hasUnevenCosts && cluster.random.IntN(4) == 0:
+		cluster.resubmitModel()
 	case draw < 20:
 		cluster.stepCoordinator(cluster.drawCoordinator())
 	case draw < 30:
@@ -343,7 +355,11 @@ func (cluster *billingCluster) checkBounds() error {
 		return errors.New("a run that needs decisions is missing from activeRuns")
 	}
 	limit := cmp.Or(cluster.budget[pb.CallsUsage], math.Inf(1))
-	if tokens := cluster.budget["tokens"]; tokens > 0 {
+	if tokens := cluster.budget["tokens"]; cluster.hasUnevenCosts {
+		if bound := tokens + cluster.computeMaxExcess(); cluster.costs.total > bound {
+			return fmt.Errorf("%v billed tokens exceed the bound %v", cluster.costs.total, bound)
+		}
+	} else if tokens > 0 {
 		limit = max(tokens/tokensPerCall+1, float64(minTrialCalls*cluster.trialCount))
 	}
 	if count := cluster.entry.CountCalls(cluster.progress); cluster.billedCount > count {
@@ -373,7 +389,9 @@ func checkBilling(testCase billingCase) error {
 		billingCase: testCase, random: rand.New(rand.NewPCG(testCase.seed, 0)), workers: make([]*billingWorker, 3),
 	}
 	model := &pb.Model{Budget: testCase.budget}
-	if testCase.speculates {
+	if testCase.hasUnevenCosts {
+		model = cluster.buildUnevenModel(maxUnevenCost)
+	} else if testCase.speculates {
 		model.HedgeBudget, model.PredictionBudget = 1, 1
 	}
 	spec, _ := buildRow(billingAgentCount, 60, model)
