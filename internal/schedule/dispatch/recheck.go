@@ -67,7 +67,11 @@ func (dispatcher *Dispatcher) startRechecks() {
 	for len(dispatcher.recheckQueue) > 0 && len(dispatcher.pending.Starts) < maxStartsPerDecision {
 		call := dispatcher.recheckQueue[0]
 		dispatcher.recheckQueue[0], dispatcher.recheckQueue = nil, dispatcher.recheckQueue[1:]
-		if call.state.isAttached() && call.state.isHeld() {
+		switch {
+		case !call.state.isAttached() || !call.state.isHeld():
+		case call.worker.hasBackpressure:
+			call.worker.deferredRechecks = append(call.worker.deferredRechecks, call)
+		default:
 			call.run.promoteCall(call)
 			dispatcher.pending.Starts = append(dispatcher.pending.Starts,
 				Start{Assignment: call.getAssignment(), Run: call.run.uid, AgentStep: call.AgentStep, Recheck: true})

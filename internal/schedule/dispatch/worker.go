@@ -54,6 +54,9 @@ type worker struct {
 	calls []*call
 	// unreportedCalls occupied a slot when the session ended. It is nil after releaseCallLimits.
 	unreportedCalls []*call
+	// While hasBackpressure, which counts as a hold, deferredRechecks takes the worker's part of recheckQueue.
+	hasBackpressure  bool
+	deferredRechecks []*call
 	// cachedValues has the announced values of the runs that are not added.
 	cachedValues []*pb.CachedValues
 

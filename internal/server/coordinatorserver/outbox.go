@@ -30,10 +30,13 @@ type taskBatch struct {
 	tasks []coordinator.Task
 	// neighbors backs the copied and the completed lists of tasks.
 	neighbors []world.Neighbor
+	// neighborCount covers all tasks.
+	neighborCount int
 }
 
 func (batch *taskBatch) addTask(task *coordinator.Task) {
 	batch.tasks = append(batch.tasks, *task)
+	batch.neighborCount += task.CountNeighbors()
 	if offset := len(batch.neighbors); !task.NeedsCompletion() && len(task.Neighbors) <= maxCopiedNeighborCount {
 		batch.neighbors = append(batch.neighbors, task.Neighbors...)
 		batch.tasks[len(batch.tasks)-1].Neighbors = batch.neighbors[offset:]
@@ -52,14 +55,14 @@ func (batch *taskBatch) removeTasks() {
 	if cap(batch.neighbors) > maxRetainedNeighborCount {
 		batch.neighbors = nil
 	}
-	batch.tasks, batch.neighbors = batch.tasks[:0], batch.neighbors[:0]
+	*batch = taskBatch{tasks: batch.tasks[:0], neighbors: batch.neighbors[:0]}
 }
 
 // delays holds the times for which saves, tasks and reports may be collected.
 type delays struct{ maxSaveDelay, taskInterval, reportInterval time.Duration }
 
 // outbox queues a session's messages, so that a slow worker never blocks the
-// loop. Its size is bounded by the worker's slot count.
+// loop. Its size is bounded by the worker's slot count, and by driver.limitBacklog.
 type outbox struct {
 	wake contexts.Signal
 	// skipsTable returns inputcodec.Encoder.SkipsTable for the next message.
@@ -67,6 +70,8 @@ type outbox struct {
 
 	mutex  sync.Mutex
 	queued taskBatch
+	// onDequeue, unless nil, is called once when the sender takes queued.
+	onDequeue func()
 	// delays is that of the latest tasks.
 	delays delays
 	// controls holds the fields that the worker processes after the tasks.
@@ -95,6 +100,16 @@ func (outbox *outbox) addTasks(tasks []*coordinator.Task, delays delays) {
 	})
 }
 
+// watchBacklog reports whether more than maxNeighborCount neighbors are queued, and then registers onDequeue.
+func (outbox *outbox) watchBacklog(maxNeighborCount int, onDequeue func()) (isExceeded bool) {
+	outbox.mutex.Lock()
+	defer outbox.mutex.Unlock()
+	if outbox.queued.neighborCount > maxNeighborCount {
+		outbox.onDequeue = onDequeue
+	}
+	return outbox.onDequeue != nil
+}
+
 func (outbox *outbox) addConfirm(id dispatch.CallID) {
 	outbox.update(func() { outbox.controls.ConfirmedCallIds = append(outbox.controls.ConfirmedCallIds, uint64(id)) })
 }
@@ -117,13 +132,17 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 	encoder, batch := newMessageEncoder(send), taskBatch{}
 	for contexts.Receive(ctx, outbox.wake) {
 		outbox.mutex.Lock()
-		controls, delays := outbox.controls, outbox.delays
+		controls, delays, onDequeue := outbox.controls, outbox.delays, outbox.onDequeue
+		outbox.onDequeue = nil
 		batch, outbox.queued, outbox.controls = outbox.queued, batch, &pb.CoordinatorMessage{}
 		select {
 		case <-outbox.wake: // A pending signal refers to the items just taken, and would cause an empty message.
 		default:
 		}
 		outbox.mutex.Unlock()
+		if onDequeue != nil {
+			onDequeue()
+		}
 
 		controls.MaxSaveDelayMicroseconds = uint32(delays.maxSaveDelay.Microseconds())
 		controls.MessageIntervalMicroseconds = uint32(delays.reportInterval.Microseconds())

@@ -23,6 +23,10 @@ const (
 	minTableSlotCount = 64
 )
 
+// A queued neighbor takes 24 bytes. The sessions share maxQueuedNeighborCount equally, but each may queue
+// minQueuedNeighborCount. A session holds as much again in the batch that it is sending.
+const maxQueuedNeighborCount, minQueuedNeighborCount = 4 << 20, 16 << 10
+
 var errReplaced = errors.New("the worker opened a newer session, or did not echo a barrier in time")
 
 // session is the coordinator's end of a Schedule stream, which any server may terminate.
@@ -30,6 +34,8 @@ type session struct {
 	id     coordinator.SessionID
 	outbox *outbox
 	end    context.CancelCauseFunc
+	// endBackpressure may run on any goroutine but the loop's.
+	endBackpressure func()
 	// newTasks is scratch space of distributeTasks.
 	newTasks []*coordinator.Task
 }
@@ -63,6 +69,7 @@ func (driver *driver) OpenSession(
 	workerName, slotCount := first.GetAnnouncement().GetName(), first.GetAnnouncement().GetSlotCount()
 	skipsTable := func() bool { return slotCount < minTableSlotCount && driver.workerCount.Load() > maxTableCount }
 	session := &session{id: coordinator.SessionID(driver.lastID.Add(1)), outbox: newOutbox(skipsTable), end: end}
+	session.endBackpressure = func() { driver.postEvent(coordinator.BackpressureChanged{Session: session.id}) }
 	driver.postAction(func() {
 		driver.sessions[session.id] = session
 		driver.core.Handle(driver.now, coordinator.SessionOpened{Session: session.id, Message: first})
@@ -152,5 +159,14 @@ func (driver *driver) distributeTasks(output *coordinator.Output) {
 	for _, session := range receivers {
 		session.outbox.addTasks(session.newTasks, delays)
 		session.newTasks = session.newTasks[:0]
+		driver.limitBacklog(session)
+	}
+}
+
+// limitBacklog stops a session's tasks while the loop builds their inputs faster than the outbox sends them.
+func (driver *driver) limitBacklog(session *session) {
+	maxCount := max(maxQueuedNeighborCount/len(driver.sessions), minQueuedNeighborCount)
+	if session.outbox.watchBacklog(maxCount, session.endBackpressure) {
+		driver.core.Handle(driver.now, coordinator.BackpressureChanged{Session: session.id, IsActive: true})
 	}
 }
