@@ -130,7 +130,7 @@ func TestTheFirstSeedsStayNearTheBestFixedLimits(t *testing.T) {
 		}
 		assert.Greater(t, result.share, minShare, result)
 		assert.Zero(t, result.repeats, result)
-		assert.Less(t, result.loadFailures, 2.0, result)
+		assert.Less(t, result.loadFailures, 1.2, result)
 		assert.False(t, result.isolation < 0.95, result)
 	}
 	slices.Sort(shares)

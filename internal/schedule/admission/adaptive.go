@@ -20,8 +20,10 @@ import (
 type Adaptive struct {
 	window   window
 	throttle throttle
+	override override
 	hangs    hangLimit
 	batch    *batchLimit
+	search   batchSearch
 	// meanSeconds is the latency of the successes that were not instant.
 	meanSeconds numeric.RunningMean
 	// instantCount counts the consecutive instant responses.
@@ -59,7 +61,8 @@ func (controller *Adaptive) SetWindow(callCount float64) {
 }
 
 func (controller *Adaptive) getWindow() float64 {
-	return min(controller.window.getLimit(), controller.batch.getWindow(), cmp.Or(controller.hangs.limit, math.Inf(1)))
+	window := min(controller.window.getLimit(), controller.batch.getWindow())
+	return max(min(window, cmp.Or(controller.hangs.limit, window)), controller.search.getMinWindow())
 }
 
 // GetLimits implements Controller.
@@ -77,7 +80,10 @@ func (controller *Adaptive) GetLimits() Limits {
 		limits.SaturatingCount = 0
 	}
 	limits.SpareCount = min(window/2, limits.SaturatingCount)
-	if controller.throttle.isOn() {
+	if controller.override.isOn() {
+		limits.MaxRunningCount = min(window, controller.override.concurrency)
+		limits.MaxAssignedCount, limits.SpareCount = 0, 0
+	} else if controller.throttle.isOn() {
 		controller.throttle.restrictLimits(&limits)
 	}
 	return limits
@@ -88,7 +94,11 @@ func (controller *Adaptive) ObserveStart(now time.Duration, start Start) Snapsho
 	throttle := &controller.throttle
 	if !start.IsAdopted {
 		controller.window.current.startCount++
-		throttle.observeStart(now, controller.window.eventTime, start.RunningCount)
+		if controller.override.isOn() {
+			throttle.history.addStart()
+		} else {
+			throttle.observeStart(now, controller.window.eventTime, start.RunningCount)
+		}
 	}
 	controller.window.advanceTime(now, start.RunningCount)
 	return Snapshot{controller.window.delivery, throttle.history.startCount, int32(start.RunningCount + 1)}
@@ -108,6 +118,11 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 	}
 	controller.hasMeasurements = true
 	window.advanceTime(now, end.RunningCount)
+	if end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED {
+		controller.search.observeSuccess(now, &end)
+	} else if end.HasTimedOut {
+		controller.search.observeTimeout(now, &end, window.successCount-end.Snapshot.successCount)
+	}
 	switch {
 	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED && isInstant(seconds, mean.Value):
 		controller.instantCount++
@@ -120,8 +135,7 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 			// The responses so far were instant ones.
 			*mean = numeric.RunningMean{}
 			if throttle.isOn() {
-				throttle.restartAt(now, level{concurrency: float64(end.RunningCount), rate: throttle.getMinRate()})
-				throttle.isRising = true
+				throttle.riseFrom(now, level{concurrency: float64(end.RunningCount), rate: throttle.getMinRate()})
 			}
 			window.forgetInstantResponses(seconds)
 		}
@@ -133,7 +147,9 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		mean.AddSample(seconds, maxGain*concurrency)
 		window.observeSuccess(now, &end, seconds, mean.Value)
 		controller.hangs.observeSuccess(now, seconds, mean.Value)
-		throttle.observeSuccess(now, &end, mean.Value, controller.hangs.answeredCount)
+		if !controller.override.isOn() {
+			throttle.observeSuccess(now, &end, mean.Value, controller.hangs.answeredCount)
+		}
 		if end.IsStartTimeKnown && controller.fixedCount == 0 {
 			controller.batch.observeSuccess(now, &end, seconds, window.hasQueue && window.isSaturated)
 			// A probe lowers goodput, for which the window would blame its own cut.
@@ -147,12 +163,18 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 			controller.hangs.observeHang(now, &end, mean.Value)
 		}
 		window.observeTimeout(&end, isHung)
+	case controller.override.isOn():
+		throttle.history.setResult(end.Snapshot.index, resultUnused)
 	case end.Outcome == pb.Outcome_OUTCOME_REJECTED, end.Outcome == pb.Outcome_OUTCOME_FAILED,
 		// Among background failures, a step also fails repeatedly by chance.
 		end.IsStepFailure && throttle.background.isActive:
 		throttle.observeFailure(now, &end, window.successCount-end.Snapshot.successCount)
 	default:
 		throttle.observeUnusedCall(&end)
+	}
+	controller.updateOverride(now, &end)
+	if end.AcceptsNoCall {
+		throttle.waitForRetryAfter(now, &end)
 	}
 }
 
@@ -174,8 +196,8 @@ func (controller *Adaptive) CancelRetryAfter() {
 // DiscardFailures implements Controller. The level rises from the current load, since the endpoint may have a limit.
 func (controller *Adaptive) DiscardFailures(now time.Duration) {
 	if throttle := &controller.throttle; throttle.isOn() {
-		throttle.restartAt(now, level{concurrency: throttle.getLoad() + minWindow, rate: throttle.rate})
-		throttle.isRising = true
+		throttle.riseFrom(now, level{concurrency: throttle.getLoad() + minWindow, rate: throttle.rate})
+		controller.override = override{}
 	}
 }
 

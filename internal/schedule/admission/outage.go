@@ -71,11 +71,16 @@ func (throttle *throttle) schedulePoll(now time.Duration, end *End, load float64
 	}
 	delay := math.Exp2(outage.pollCount-1) / max(throttle.rate, 1/(latency+negligibleSeconds))
 	throttle.pauseUntil(now + numeric.ConvertSeconds(min(delay, max(1, 2*latency))))
-	// A Retry-After may far exceed a quota's interval, so it stops the other steps only after a third of it.
+	// A Retry-After may far exceed a quota's interval, so it stops the other steps only after a third of it,
+	// or once End.AcceptsNoCall is set.
 	if outage.isActive && 3*seconds > end.RetryAfter.Seconds() {
-		throttle.meter.idleTime += max(0, now+end.RetryAfter-throttle.pauseEndTime)
-		throttle.pauseUntil(now + end.RetryAfter)
+		throttle.waitForRetryAfter(now, end)
 	}
+}
+
+func (throttle *throttle) waitForRetryAfter(now time.Duration, end *End) {
+	throttle.meter.idleTime += max(0, now+end.RetryAfter-max(now, throttle.pauseEndTime))
+	throttle.pauseUntil(now + end.RetryAfter)
 }
 
 func (throttle *throttle) beginOutage(outcome pb.Outcome) {

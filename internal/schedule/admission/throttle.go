@@ -18,6 +18,8 @@ const (
 	rateStep = 1.0 / 32
 	// A few calls measure little.
 	fewCallCount = 8
+	// maxSearchRounds bounds the latencies between two searches after rejections.
+	maxSearchRounds = 12
 	// Timers and batches of events may delay a start by pacingSlack without lowering the rate.
 	pacingSlack = 2 * time.Millisecond
 )
@@ -60,6 +62,8 @@ type throttle struct {
 	onTime, searchTime time.Duration
 	// paceTime is the nominal time of the last start. The last failure took failureDelay, and stated retryAfter.
 	pauseEndTime, paceTime, failureDelay, retryAfter time.Duration
+	// wasRejected is set if that failure was a rejection.
+	wasRejected bool
 }
 
 // level limits either the concurrency or the rate. concurrency is 0 while the throttle is off.
@@ -157,11 +161,21 @@ func (throttle *throttle) restartAt(now time.Duration, next level) {
 	throttle.failureCount = -1 // The next failure follows none.
 }
 
-// scheduleSearch doubles the age of the throttle between searches. A limit from
-// the start then costs at most as long again as it has lasted, and a lasting one few searches.
+// riseFrom is restartAt for a level that is only a guess.
+func (throttle *throttle) riseFrom(now time.Duration, next level) {
+	throttle.restartAt(now, next)
+	throttle.isRising = true
+}
+
+// scheduleSearch doubles the age of the throttle between searches. A limit from the start then costs at most as long
+// again as it has lasted. Rejections are not billed, so after them a search is due within maxSearchRounds.
 func (throttle *throttle) scheduleSearch(now time.Duration) {
 	minDelay := numeric.ConvertSeconds(fewCallCount * throttle.getRoundSeconds())
 	throttle.searchTime = now + max(now-throttle.onTime, minDelay)
+	if throttle.wasRejected {
+		maxDelay := numeric.ConvertSeconds(maxSearchRounds*throttle.getRoundSeconds()) + throttle.retryAfter
+		throttle.searchTime = min(throttle.searchTime, now+maxDelay)
+	}
 }
 
 // isSearching reports whether each success adds whole calls.
@@ -275,6 +289,7 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, successCou
 	maxDelay := numeric.ConvertSeconds(negligibleSeconds+throttle.latency) / fewCallCount
 	throttle.failureDelay = min(now-end.StartTime, maxDelay)
 	throttle.retryAfter = min(end.StepRetryAfter, maxQuotaInterval)
+	throttle.wasRejected = end.Outcome == pb.Outcome_OUTCOME_REJECTED
 	throttle.quietCount, throttle.failureCount = 0, 1
 	throttle.cutIndex, throttle.cutTime = throttle.history.startCount, now
 	if !throttle.isOn() {

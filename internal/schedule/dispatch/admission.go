@@ -97,6 +97,7 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	if startTime := endpoint.GetLimits().NextStartTime; startTime != previousStartTime {
 		run.dispatcher.scheduleDecision(now, startTime)
 	}
+	run.dispatcher.scheduleDecision(now, run.routes.ApplyRetryAfter(now, endpoint, &end))
 	if needsHealthCheck {
 		run.dispatcher.nextHealthCheckTime = now
 	}

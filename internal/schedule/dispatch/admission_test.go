@@ -274,6 +274,31 @@ func TestBottleneckNamesWhatHoldsTheRunBack(t *testing.T) {
 	}
 }
 
+// banOracle finds the Retry-After of an endpoint that accepts no call.
+type banOracle struct {
+	// rejectionCount first attempts were rejected since firstTime, and no call had another outcome.
+	rejectionCount        int
+	firstTime, resumeTime time.Duration
+	openCalls             []CallID
+}
+
+func (oracle *banOracle) observeReport(now time.Duration, id CallID, report *pb.CallReport, isRetry bool) {
+	oracle.openCalls = slices.DeleteFunc(oracle.openCalls, func(other CallID) bool { return other == id })
+	switch isRejected := report.Outcome == pb.Outcome_OUTCOME_REJECTED; {
+	case !isRejected:
+		oracle.rejectionCount = 0
+	case isRetry:
+	case oracle.rejectionCount == 0:
+		oracle.rejectionCount, oracle.firstTime = 1, now
+	default:
+		oracle.rejectionCount++
+		if oracle.rejectionCount >= routing.FailureThreshold && len(oracle.openCalls) == 0 &&
+			now-oracle.firstTime >= routing.MinBanDuration {
+			oracle.resumeTime = max(oracle.resumeTime, now+report.RetryAfter.AsDuration())
+		}
+	}
+}
+
 func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 	longtest.SkipIfShort(t)
 	rapid.Check(t, func(property *rapid.T) {
@@ -284,11 +309,16 @@ func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(property, "seed"), 0))
 		var faultShares [3]float64
 		stepResumeTimes := map[world.AgentStep]time.Duration{}
+		var oracles [3]banOracle
 		service.observeReport = func(start Start, report *pb.CallReport) {
+			_, hasFailed := stepResumeTimes[start.AgentStep]
 			stepResumeTimes[start.AgentStep] = service.now + report.RetryAfter.AsDuration()
+			oracles[start.URLIndex].observeReport(service.now, start.Call, report, hasFailed)
 		}
 		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
-			resumeTime := stepResumeTimes[start.AgentStep]
+			oracle := &oracles[start.URLIndex]
+			oracle.openCalls = append(oracle.openCalls, start.Call)
+			resumeTime := max(oracle.resumeTime, stepResumeTimes[start.AgentStep])
 			if service.now < resumeTime {
 				property.Fatalf("a call started %v before the end of Retry-After", resumeTime-service.now)
 			}
@@ -351,4 +381,21 @@ func TestAnEndpointThatRejectsEveryCallGetsOneForEachRetryAfter(t *testing.T) {
 	require.Less(t, service.counts[pb.Outcome_OUTCOME_REJECTED], 50)
 	service.serveCalls(time.Minute)
 	require.Equal(t, 6, service.counts[pb.Outcome_OUTCOME_REJECTED])
+}
+
+func TestNoCallReachesAnEndpointDuringItsRetryAfter(t *testing.T) {
+	for _, duration := range []time.Duration{10 * time.Second, 45 * time.Second, time.Hour} {
+		service := newServiceWithoutRuns(t, 2, 16)
+		service.addColdRun(200, 1000, buildModelAt("a"))
+		service.serveCalls(10 * time.Second)
+		endTime := service.now + duration
+		service.respond = func(Start) (time.Duration, *pb.CallReport) {
+			return rejectCall(endTime - service.now)
+		}
+		service.serveCalls(5 * time.Second)
+		service.serveCalls(duration - 6*time.Second)
+		require.Zero(t, service.counts[pb.Outcome_OUTCOME_REJECTED], "calls after the first 5 s of %v", duration)
+		service.respond = respondInASecond
+		require.Greater(t, service.serveCalls(30*time.Second), 20*32, "calls after %v", duration)
+	}
 }

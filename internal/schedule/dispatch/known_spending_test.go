@@ -228,17 +228,6 @@ func TestTheRetryOfARefusedReplyHasANewKey(t *testing.T) {
 	require.NotEqual(t, refused.KeyVariant, retry.KeyVariant)
 }
 
-func TestNoCallReachesAnEndpointDuringItsRetryAfter(t *testing.T) {
-	service := newServiceWithoutRuns(t, 2, 16)
-	service.addColdRun(200, 1000, buildModelAt("a"))
-	service.serveCalls(10 * time.Second)
-	endTime := service.now + 45*time.Second
-	service.respond = func(Start) (time.Duration, *pb.CallReport) { return rejectCall(endTime - service.now) }
-	service.serveCalls(5 * time.Second)
-	service.serveCalls(39 * time.Second)
-	require.Zero(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_REJECTED], "calls after the first 5 s")
-}
-
 func TestAWaitingTaskIsNoEvidenceOfAHang(t *testing.T) {
 	service := newServiceWithoutRuns(t, 4, 5)
 	service.addColdRun(400, 1000, buildModelAt("a"))

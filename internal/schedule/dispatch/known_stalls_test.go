@@ -58,10 +58,10 @@ func TestARunAdvancesWhenMostCallsAreRejectedAtRandom(t *testing.T) {
 	service.addColdRun(200, 1000, buildModelAt("a"))
 	isRejected := func() bool { return random.Float64() < 0.85 }
 	service.rejectDuring(90*time.Second, 0, isRejected)
-	require.Greater(knownbug.ExpectFailure(t), service.rejectDuring(time.Minute, 0, isRejected), 5.0, "steps a second")
+	require.Greater(t, service.rejectDuring(time.Minute, 0, isRejected), 5.0, "steps a second")
 }
 
-func TestARunAdvancesOnAServerThatAnswersOnlyLargeBatches(t *testing.T) {
+func newServiceWithLargeBatches(t *testing.T) *service {
 	const batchSize = 64
 	service := newServiceWithoutRuns(t, 2, batchSize)
 	service.addColdRun(2*batchSize, 1000, buildModelAt("a"))
@@ -73,7 +73,15 @@ func TestARunAdvancesOnAServerThatAnswersOnlyLargeBatches(t *testing.T) {
 		}
 		return timeOutCall(start)
 	}
-	require.Positive(knownbug.ExpectFailure(t), service.serveCalls(10*defaultTimeout), "successes in 10 timeouts")
+	return service
+}
+
+func TestARunAdvancesOnAServerThatAnswersOnlyLargeBatches(t *testing.T) {
+	require.Positive(t, newServiceWithLargeBatches(t).serveCalls(10*defaultTimeout), "successes in 10 timeouts")
+}
+
+func TestAServerThatAnswersOnlyLargeBatchesCausesNoTimeout(t *testing.T) {
+	require.Positive(knownbug.ExpectFailure(t), newServiceWithLargeBatches(t).serveCalls(defaultTimeout))
 }
 
 // newServiceWithRejectedLaggard has a run whose only unfinished agent has been rejected for about a minute.
@@ -126,7 +134,7 @@ func TestAThrottledRunRecoversSoonAfterTheLimitEnds(t *testing.T) {
 		return false
 	})
 	service.serveCalls(20 * time.Second)
-	require.Greater(knownbug.ExpectFailure(t), service.serveCalls(10*time.Second), 10*256/2, "calls in 10 s")
+	require.Greater(t, service.serveCalls(10*time.Second), 10*256/2, "calls in 10 s")
 }
 
 func TestAPredictionScanDoesNotVisitEveryLaggardOfEveryWaiter(t *testing.T) {

@@ -49,6 +49,7 @@ type Endpoint struct {
 	limits     admission.Limits
 	fixedLimit *fixedLimit
 	backoff    isolationBackoff
+	rejections rejectionSeries
 	health
 }
 
@@ -61,6 +62,7 @@ func (endpoint *Endpoint) UpdateController(sendEvent func(admission.Controller))
 // ObserveStart precedes the moment at which a call is counted as running.
 func (endpoint *Endpoint) ObserveStart(now time.Duration, start admission.Start) admission.Snapshot {
 	endpoint.ResponseGap.ObserveStart(now, start.RunningCount)
+	endpoint.rejections.pendingCount++
 	snapshot := endpoint.controller.ObserveStart(now, start)
 	endpoint.limits = endpoint.controller.GetLimits()
 	return snapshot
@@ -72,6 +74,9 @@ func (endpoint *Endpoint) ObserveEnd(
 ) (needsHealthCheck bool) {
 	needsHealthCheck = endpoint.observeOutcome(now, end, callID, modelLatency)
 	end.RetryAfter = GetSharedRetryAfter(end.StepRetryAfter, endpoint.rejectionCount)
+	if endpoint.rejections.observeEnd(now, end) && end.StepRetryAfter > 0 {
+		end.AcceptsNoCall, end.RetryAfter = true, GetSharedRetryAfter(end.StepRetryAfter, endpoint.rejections.count)
+	}
 	endpoint.controller.ObserveEnd(now, *end)
 	endpoint.limits = endpoint.controller.GetLimits()
 	return needsHealthCheck

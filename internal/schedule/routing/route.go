@@ -42,7 +42,7 @@ func (route Route) CanStartCall(now time.Duration, isPrefetch bool) bool {
 
 // IsOpen reports whether a call can start now on a free slot, or with isPrefetch, as a waiting task.
 func (route Route) IsOpen(now time.Duration, isPrefetch bool) bool {
-	return route.CanStartCall(now, isPrefetch) &&
+	return route.CanStartCall(now, isPrefetch) && now >= route.failures.banEndTime &&
 		(route.IsHealthy() || route.GetCondition() == ConditionSlow && !isPrefetch && !route.hasBetterRoute(now))
 }
 

@@ -24,6 +24,8 @@ type routeFailures struct {
 	count, rejectionCount int
 	// retryTime is the end of the longest Retry-After.
 	firstTime, retryTime time.Duration
+	// banEndTime is the end of a Retry-After that applies to all of the run's steps.
+	banEndTime time.Duration
 	// These are results of CheckHealth. An unavailable route is avoided, from avoidTime, only while another one works.
 	isUnavailable, isAvoided bool
 	avoidTime                time.Duration

@@ -1,0 +1,53 @@
+package routing
+
+import (
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/admission"
+)
+
+const (
+	// MinBanDuration is the time for which an endpoint must reject every new call, and at least FailureThreshold of
+	// them, before its Retry-After applies to all steps. A limit for each second causes shorter series.
+	MinBanDuration = 1100 * time.Millisecond
+	// A Retry-After above maxSharedRetryAfter applies in full from minLongBanCount rejections, and only to their runs.
+	minLongBanCount = 8
+)
+
+// rejectionSeries begins with a rejection, and ends once a call that started after that has not been rejected.
+// Unlike health.rejectionCount, it ignores the calls that were in flight.
+type rejectionSeries struct {
+	firstTime time.Duration
+	// pendingCount calls have started since firstTime, and have no report yet.
+	count, pendingCount int
+}
+
+// observeEnd reports whether the endpoint accepts no call.
+func (series *rejectionSeries) observeEnd(now time.Duration, end *admission.End) bool {
+	isRejected := end.Outcome == pb.Outcome_OUTCOME_REJECTED
+	switch {
+	case series.count == 0:
+		*series = rejectionSeries{firstTime: now}
+	case end.StartTime < series.firstTime:
+	case isRejected || end.Outcome == pb.Outcome_OUTCOME_CANCELED:
+		series.pendingCount--
+	default:
+		series.count = 0
+	}
+	series.pendingCount = min(max(0, series.pendingCount), end.RunningCount-1) // Lost calls have no report.
+	if !isRejected {
+		return false
+	}
+	series.count++
+	return series.count >= FailureThreshold && series.pendingCount == 0 && now-series.firstTime >= MinBanDuration
+}
+
+// ApplyRetryAfter follows Endpoint.ObserveEnd. It may close the route, except to probes, and returns until when.
+func (table *Table) ApplyRetryAfter(now time.Duration, endpoint *Endpoint, end *admission.End) time.Duration {
+	if !end.AcceptsNoCall || endpoint.rejections.count < minLongBanCount || !table.Contains(endpoint) {
+		return 0
+	}
+	table.byEndpoint[endpoint].failures.banEndTime = now + end.StepRetryAfter
+	return now + end.StepRetryAfter
+}
