@@ -72,6 +72,10 @@ func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallR
 		if !cause.isStep {
 			run.countRouteFailure(now, call, report)
 		}
+		if cause.isStep && retry.lastWorkerID == WorkerID(call.worker.ID) && call.state.isAttached() &&
+			call.endpoint.HasFailedPath() && call.endpoint.CanUseWorker(&call.worker.Worker) {
+			call.endpoint.CountPathFailure(&call.worker.Worker) // The paths that have failed before get a turn too.
+		}
 		if cause.isStep || cause.isRun {
 			return cause
 		}
@@ -84,6 +88,8 @@ func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallR
 			// Only other workers have succeeded at the endpoint since this one last succeeded.
 			cause.isWorker = !call.endpoint.HasWorkingPath(&call.worker.Worker) &&
 				call.endpoint.ProgressTime > call.worker.lastSuccess.time && run.hasOtherWorker(call.getPathKey(), true)
+		} else if !call.kind.isSpeculative() && report.GetHttpStatus() != statusConflict {
+			cause.isWorker = run.countPathRejection(now, call)
 		}
 	}
 	return cause
@@ -169,7 +175,8 @@ func (run *Run) observeSuccess(now time.Duration, call *call) {
 	call.endpoint.ResetPath(&call.worker.Worker)
 	run.routes.ObserveSuccess(call.endpoint)
 	run.replay.observeSuccess(call.AgentStep, now-call.startTime)
-	delete(run.retries.refusalsByPath, call.getPathKey())
+	run.forgetRefusals(call.getPathKey())
+	delete(run.retries.rejectionsByPath, call.getPathKey())
 	call.worker.lastSuccess = pathOutcome{call.endpoint, now}
 	run.retries.lastSuccessTime, run.retries.quotaErrors = now, failureSeries{}
 	delete(run.rejections.countsByEndpoint, call.endpoint)
@@ -217,6 +224,33 @@ func (run *Run) countPathFailure(now time.Duration, call *call, report *pb.CallR
 		}
 		run.suspendPaths(now, worker, affected, suspension)
 	}
+}
+
+// countPathRejection reports whether the worker is blamed, whose key or proxy may have a limit of its own. From
+// routing.FailureThreshold rejections in a row, its path has no priority over those that have failed before.
+func (run *Run) countPathRejection(now time.Duration, rejected *call) bool {
+	worker, endpoint, key := rejected.worker, rejected.endpoint, rejected.getPathKey()
+	isAccepted := func(other *call) bool {
+		return other.endpoint == endpoint && other.state == callRunning && other.startTime < rejected.startTime
+	}
+	if !rejected.state.isAttached() || run.paused || len(run.dispatcher.workers) < 2 || run.isRouteExcluded(endpoint) ||
+		slices.ContainsFunc(worker.calls, isAccepted) {
+		return false
+	}
+	series := run.retries.rejectionsByPath[key]
+	series.addFailure(now)
+	run.retries.rejectionsByPath[key] = series
+	duration := now - series.firstTime
+	if series.count < routing.FailureThreshold || duration < routing.MinOverdueTime { // It may be one burst.
+		return false
+	}
+	endpoint.CountPathFailure(&worker.Worker)
+	isBlamed := series.count >= maxFailureCount && run.retries.lastSuccessTime > now-duration/2 &&
+		!endpoint.IsRejecting()
+	if isBlamed {
+		run.suspendPaths(now, worker, []*routing.Endpoint{endpoint}, min(duration, maxRefusalSuspension))
+	}
+	return isBlamed
 }
 
 func (run *Run) suspendPaths(now time.Duration, worker *worker, endpoints []*routing.Endpoint, duration time.Duration) {

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -101,6 +102,32 @@ func TestAMisconfiguredWorkerIsNamedAndPausesNoRun(t *testing.T) {
 					}
 					assert.Greater(t, service.serveCalls(5*time.Minute), 15*int(min(shape.agentCount, 32)))
 					assert.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_INVALID], 5*8, "one call a slot and minute")
+					require.Empty(t, service.Pauses)
+				})
+			}
+		}
+	}
+}
+
+func TestAWorkerThatHasFailedBeforeReplacesOneThatIsRefused(t *testing.T) {
+	faults := maps.Clone(refusalsByName)
+	faults["503"], faults["429"] = buildRejection(0), buildRejection(time.Second)
+	for name, respond := range faults {
+		for _, shape := range townShapes {
+			for _, earlier := range []pb.Outcome{
+				pb.Outcome_OUTCOME_SUCCEEDED, pb.Outcome_OUTCOME_FAILED,
+				pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_INVALID,
+			} {
+				t.Run(fmt.Sprint(name, shape, earlier), func(t *testing.T) {
+					service := newServiceWithoutRuns(t, 2, 8)
+					service.addColdRun(shape.agentCount, shape.spacing, buildModelAt("a"))
+					service.serveCalls(5 * time.Second)
+					service.injectFault(buildResponder(100*time.Millisecond, earlier),
+						func(start Start) bool { return start.Worker == 1 })
+					service.serveCalls(3 * time.Second)
+					service.injectFault(respond, func(start Start) bool { return start.Worker == 2 })
+					service.serveCalls(time.Minute)
+					assert.Greater(t, service.serveCalls(time.Minute), 30*int(min(shape.agentCount, 8)))
 					require.Empty(t, service.Pauses)
 				})
 			}

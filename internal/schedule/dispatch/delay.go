@@ -62,3 +62,30 @@ func (run *Run) returnStep(
 	run.ready.Remove(&run.agents[agent].Agent)
 	run.delayStep(agent, timers, retryTime)
 }
+
+// placeRetry adjusts the placement of a step that may have failed before. If the step must wait, it is delayed again.
+func (run *Run) placeRetry(
+	now time.Duration, agent world.AgentIndex, target routing.Placement, isPrefetch bool,
+) (_ routing.Placement, ok bool) {
+	if retry := run.agents[agent].retry; retry != nil && (len(retry.refusals) > 0 || retry.chain.endpoint != nil) {
+		run.dispatcher.cluster.OfferWorker(target.Worker) // Its slot may be the only free one.
+		required, isFixed := run.findRetestTarget(retry)
+		if !isFixed {
+			required.Route, isFixed = run.findChainRoute(retry)
+		}
+		if !isFixed {
+			required.Route = run.selectUntriedRoute(now, retry, target.Route, isPrefetch)
+		}
+		switch {
+		case required.Worker == nil && required.Route == target.Route:
+		case !required.CanStartCall(now, isPrefetch):
+			run.returnStep(agent, target, &run.retries.backoffTimers, now+initialBackoff)
+			return target, false
+		case required.Worker == nil:
+			target = routing.Placement{Route: required.Route, Worker: required.TakeWorker(isPrefetch)}
+		default:
+			target = required
+		}
+	}
+	return target, !run.yieldToRetryAfter(now, agent, target)
+}

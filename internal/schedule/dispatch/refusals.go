@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -65,6 +66,16 @@ func (run *Run) countRefusal(now time.Duration, call *call, report *pb.CallRepor
 	suspension := run.dispatcher.drawBackoff(1) + min(now-refusals.thresholdTime, maxRefusalSuspension)
 	run.suspendPaths(now, call.worker, []*routing.Endpoint{call.endpoint}, suspension)
 	return true
+}
+
+// forgetRefusals follows a success on the path. A series of refusals there no longer counts toward a pause.
+func (run *Run) forgetRefusals(key pathKey) {
+	if run.retries.refusalsByPath[key].count >= routing.FailureThreshold && len(run.dispatcher.workers) > 1 {
+		for retry := range run.retries.states {
+			retry.refusals = slices.DeleteFunc(retry.refusals, func(other pathKey) bool { return other == key })
+		}
+	}
+	delete(run.retries.refusalsByPath, key)
 }
 
 // isRouteExcluded reports whether the run's steps are now retried at other endpoints than this one.
@@ -153,4 +164,36 @@ func (run *Run) selectUntriedRoute(
 		return preferred
 	}
 	return untried[index]
+}
+
+// requestRetest postpones a pause for refusals if another worker's path has failed before. Such
+// a path gets no call while a healthy one is free, so it may have recovered unnoticed.
+func (run *Run) requestRetest(now time.Duration, retry *retryState, failed *call) bool {
+	if failed.endpoint == nil || len(retry.retestedIDs) >= routing.FailureThreshold ||
+		retry.refused.hasLasted(now, run.model.GetRetryTimeout().AsDuration()) {
+		return false
+	}
+	for _, id := range slices.Sorted(maps.Keys(run.dispatcher.workers)) {
+		other := &run.dispatcher.workers[id].Worker
+		hasFailed := !failed.endpoint.CanUseWorker(other) ||
+			run.retries.refusalsByPath[pathKey{id, failed.endpoint}].count >= routing.FailureThreshold
+		if id != retry.lastWorkerID && failed.endpoint.CanTryWorker(other) && hasFailed &&
+			!slices.Contains(retry.retestedIDs, id) {
+			retry.retestID = id
+			return true
+		}
+	}
+	return false
+}
+
+// findRetestTarget returns the placement that requestRetest has chosen, if it has a free slot.
+func (run *Run) findRetestTarget(retry *retryState) (routing.Placement, bool) {
+	if retry.retestID != 0 {
+		worker := run.dispatcher.workers[retry.retestID]
+		route, ok := run.routes.FindRoute(retry.endpoint)
+		if ok && worker != nil && route.CanTryWorker(&worker.Worker) && worker.CanTakeTask(false) {
+			return routing.Placement{Route: route, Worker: &worker.Worker}, true
+		}
+	}
+	return routing.Placement{}, false
 }

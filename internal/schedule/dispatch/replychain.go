@@ -1,11 +1,8 @@
 package dispatch
 
 import (
-	"time"
-
 	"outstep/internal/pb"
 	"outstep/internal/schedule/routing"
-	"outstep/internal/world"
 )
 
 // After an invalid reply, the OpenAI adapter derives the next prompt and seed from Start.PreviousError. The saved reply
@@ -79,25 +76,4 @@ func (run *Run) findChainRoute(retry *retryState) (routing.Route, bool) {
 func (run *Run) servesOtherSteps(retry *retryState) bool {
 	return retry.chain.length > 0 && retry.chain.endpoint.FirstAttempts.HaveSucceededSince(retry.firstStartTime) &&
 		!run.isRouteExcluded(retry.chain.endpoint)
-}
-
-// placeRetry adjusts the placement of a step that may have failed before. If the step must wait, it is delayed again.
-func (run *Run) placeRetry(
-	now time.Duration, agent world.AgentIndex, target routing.Placement, isPrefetch bool,
-) (_ routing.Placement, ok bool) {
-	if retry := run.agents[agent].retry; retry != nil && (len(retry.refusals) > 0 || retry.chain.endpoint != nil) {
-		run.dispatcher.cluster.OfferWorker(target.Worker) // Its slot may be the only free one.
-		route, hasChain := run.findChainRoute(retry)
-		if !hasChain {
-			route = run.selectUntriedRoute(now, retry, target.Route, isPrefetch)
-		}
-		if route != target.Route {
-			if !route.CanStartCall(now, isPrefetch) {
-				run.returnStep(agent, target, &run.retries.backoffTimers, now+initialBackoff)
-				return target, false
-			}
-			target = routing.Placement{Route: route, Worker: route.TakeWorker(isPrefetch)}
-		}
-	}
-	return target, !run.yieldToRetryAfter(now, agent, target)
 }

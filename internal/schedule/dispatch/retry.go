@@ -43,6 +43,9 @@ type retryState struct {
 	overtakenTime  time.Duration
 	// refusals has the path of each failure in refused.
 	refusals []pathKey
+	// lastWorkerID made the latest attempt. retestID, unless 0, should make the next one, as retestedIDs have.
+	lastWorkerID, retestID WorkerID
+	retestedIDs            []WorkerID
 	// keyVariant counts the refused responses. previousError changes only after an invalid one.
 	keyVariant    uint64
 	previousError string
@@ -90,6 +93,8 @@ type retryTable struct {
 	quotaErrors    failureSeries
 	quotaDelay     quotaDelay
 	refusalsByPath map[pathKey]pathRefusals
+	// rejectionsByPath has the rejections since the run's latest success on each path.
+	rejectionsByPath map[pathKey]failureSeries
 	// hasNewRoutes is set from a change of the run's URLs until endExcludedDelays has applied it.
 	hasNewRoutes bool
 }
@@ -97,7 +102,8 @@ type retryTable struct {
 func newRetryTable() retryTable {
 	return retryTable{
 		states: map[*retryState]struct{}{}, delayedAgents: map[world.AgentIndex]bool{},
-		refusalsByPath: map[pathKey]pathRefusals{}, quotaDelay: quotaDelay{endTimes: map[int32]time.Duration{}},
+		rejectionsByPath: map[pathKey]failureSeries{},
+		refusalsByPath:   map[pathKey]pathRefusals{}, quotaDelay: quotaDelay{endTimes: map[int32]time.Duration{}},
 	}
 }
 
@@ -111,6 +117,7 @@ func (table *retryTable) remove(agent world.AgentIndex, retry *retryState) {
 func (table *retryTable) resetFailures() {
 	table.lastBilledFailure, table.quotaErrors = Pause{}, failureSeries{}
 	clear(table.refusalsByPath)
+	clear(table.rejectionsByPath)
 	for retry := range table.states {
 		*retry = retryState{
 			firstStartTime: retry.firstStartTime, keyVariant: retry.keyVariant, previousError: retry.previousError,
@@ -165,6 +172,11 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 		run.retries.states[state.retry] = struct{}{}
 	}
 	retry := state.retry
+	retry.lastWorkerID = WorkerID(failed.worker.ID)
+	if retry.retestID == retry.lastWorkerID {
+		retry.retestedIDs = append(retry.retestedIDs, retry.retestID)
+	}
+	retry.retestID = 0
 	run.countFailure(now, failed, report, cause.isStep)
 
 	timers, retryAfter := &run.retries.backoffTimers, report.GetRetryAfter().AsDuration()
@@ -226,14 +238,15 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 		}
 	case pb.Outcome_OUTCOME_INVALID:
 		run.recordInvalidResponse(retry, failed, report)
-		if isRefusal(report) && run.isRefusedEverywhere(now, retry, maxInvalidCount) {
+		if isRefusal(report) && run.isRefusedEverywhere(now, retry, maxInvalidCount) &&
+			!run.requestRetest(now, retry, failed) {
 			pauseRun(fmt.Sprintf("%d invalid responses", retry.refused.count))
 		}
 	case pb.Outcome_OUTCOME_FATAL:
 		if report.MayBeBilled() {
 			retry.keyVariant++
 		}
-		if !isRefusal(report) || run.isRefusedEverywhere(now, retry, 1) {
+		if !isRefusal(report) || run.isRefusedEverywhere(now, retry, 1) && !run.requestRetest(now, retry, failed) {
 			run.requestPause(pause)
 		}
 	}

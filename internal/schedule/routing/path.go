@@ -93,8 +93,16 @@ func (table *Table) ResetPaths() {
 
 // CanUseWorker reports whether worker, which may be nil, accepts tasks and has a healthy path to the endpoint.
 func (endpoint *Endpoint) CanUseWorker(worker *Worker) bool {
-	return worker.AcceptsTasks() && endpoint.IsReachableFrom(worker) && endpoint.paths[worker].isHealthy()
+	return endpoint.CanTryWorker(worker) && endpoint.paths[worker].isHealthy()
 }
+
+// CanTryWorker is CanUseWorker whatever the path's earlier failures, whose cause may have ended.
+func (endpoint *Endpoint) CanTryWorker(worker *Worker) bool {
+	return worker.AcceptsTasks() && endpoint.IsReachableFrom(worker)
+}
+
+// HasFailedPath reports whether any path has recently been unhealthy.
+func (endpoint *Endpoint) HasFailedPath() bool { return endpoint.paths != nil }
 
 // CountPathFailure returns the number of consecutive failures of the worker's path, including this one.
 func (endpoint *Endpoint) CountPathFailure(worker *Worker) int {
@@ -115,7 +123,7 @@ func (endpoint *Endpoint) HasWorkingPath(worker *Worker) bool {
 func (endpoint *Endpoint) ResetPath(worker *Worker) {
 	switch path := endpoint.paths[worker]; {
 	case path == nil:
-	case path.failureCount >= FailureThreshold && endpoint.IsFailing():
+	case path.failureCount >= FailureThreshold && endpoint.IsFailing(), path.failureCount > 0 && endpoint.IsRejecting():
 		endpoint.rejoinSharedPool()
 	default:
 		path.failureCount, path.suspensionEndTime = 0, 0
