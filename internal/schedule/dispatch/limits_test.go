@@ -88,3 +88,13 @@ func TestATruncationProbeIsNoRefusal(t *testing.T) {
 	}
 	require.Equal(t, "probe", fixture.takeOneStart(time.Minute).PreviousError)
 }
+
+func TestCallsPerEndpointCoversEverySpellingOfAURL(t *testing.T) {
+	fixture := newFixture(t, 100)
+	for _, url := range []string{
+		"http://a.invalid/v1", "http://a.invalid/v1/", "http://A.invalid/v1", "http://a.invalid/v1?key=REDACTED",
+	} {
+		fixture.addIsolatedAgents(20, &pb.Model{Urls: []string{url}, CallsPerEndpoint: 4})
+	}
+	require.Len(t, fixture.takeStarts(time.Second), 4)
+}

@@ -1,6 +1,11 @@
 package routing
 
-import "cmp"
+import (
+	"cmp"
+	"net/url"
+
+	"outstep/internal/world/settings"
+)
 
 // fixedLimit is the lowest Model.CallsPerEndpoint at one URL. It covers every model name and occurrence of that URL.
 type fixedLimit struct {
@@ -34,6 +39,9 @@ func (cluster *Cluster) applyFixedLimits() {
 	limits := map[endpointKey]*fixedLimit{}
 	for _, endpoint := range cluster.endpoints {
 		key := endpointKey{url: endpoint.url, machine: endpoint.machine}
+		if address, err := url.Parse(endpoint.url); err == nil {
+			key.url = settings.FormatEndpointIdentity(address)
+		}
 		if limits[key] == nil {
 			limits[key] = &fixedLimit{}
 		}

@@ -190,13 +190,8 @@ func parseHeaders(text string) (http.Header, error) {
 
 // matchEndpoint returns a predicate for the URLs that equal address apart from credentials and a final slash.
 func matchEndpoint(address *url.URL) func(listedURL) bool {
-	identity := formatEndpointIdentity(address)
-	return func(other listedURL) bool { return formatEndpointIdentity(other.URL) == identity }
-}
-
-func formatEndpointIdentity(address *url.URL) string {
-	return address.Scheme + "://" + strings.ToLower(address.Host) + strings.TrimSuffix(address.EscapedPath(), "/") +
-		"?" + settings.RemoveCredentials(address).RawQuery
+	identity := settings.FormatEndpointIdentity(address)
+	return func(other listedURL) bool { return settings.FormatEndpointIdentity(other.URL) == identity }
 }
 
 // resolveCredentials returns the credentials for each URL of model. If the environment has
@@ -208,7 +203,7 @@ func resolveCredentials(model *pb.Model, options Options) ([]credentials, error)
 	}
 	entriesByEndpoint, useCounts := map[string][]credentials{}, map[string]int{}
 	for _, entry := range configured {
-		identity := formatEndpointIdentity(entry.url)
+		identity := settings.FormatEndpointIdentity(entry.url)
 		if entry.isNamed {
 			identity = entry.name
 		}
@@ -220,7 +215,7 @@ func resolveCredentials(model *pb.Model, options Options) ([]credentials, error)
 		if err != nil {
 			return nil, fmt.Errorf("model URL %d %w", index+1, err)
 		}
-		identity := formatEndpointIdentity(address)
+		identity := settings.FormatEndpointIdentity(address)
 		name, isNamed := settings.ParseWorkerURL(text)
 		if isNamed {
 			identity = text

@@ -43,6 +43,12 @@ func IsCredentialName(name string) bool { return credentialNamePattern.MatchStri
 // fragment and the query parameters that may be credentials.
 func RemoveCredentials(address *url.URL) *url.URL { return replaceCredentials(address, "") }
 
+// FormatEndpointIdentity is equal for URLs that differ only in credentials, a final slash or the case of the host.
+func FormatEndpointIdentity(address *url.URL) string {
+	return address.Scheme + "://" + strings.ToLower(address.Host) + strings.TrimSuffix(address.EscapedPath(), "/") +
+		"?" + RemoveCredentials(address).RawQuery
+}
+
 // replaceCredentials returns a copy of address with placeholder for each credential. An empty one removes them.
 func replaceCredentials(address *url.URL, placeholder string) *url.URL {
 	replaced := *address
