@@ -37,7 +37,8 @@ const (
 	// latencyWindow is the number of calls that the mean latency covers.
 	latencyWindow = 4096
 	// rejectionCooldown suspends speculation after a sign that the service is overloaded.
-	rejectionCooldown = 10 * time.Second
+	// A Retry-After extends it to at most maxRejectionCooldown, since a longer one may concern only one step or URL.
+	rejectionCooldown, maxRejectionCooldown = 10 * time.Second, time.Minute
 )
 
 // The threshold is in the unit of a benefit; journal/hedging.md shows how little its constants matter.
@@ -106,7 +107,8 @@ func (speculation *speculation) observeStep(agent world.AgentIndex, state world.
 func (speculation *speculation) observeReport(now time.Duration, call *call, report *pb.CallReport) {
 	outcome := report.GetOutcome()
 	if outcome == pb.Outcome_OUTCOME_REJECTED {
-		speculation.nextScanTime = now + max(rejectionCooldown, report.GetRetryAfter().AsDuration())
+		retryAfter := min(report.GetRetryAfter().AsDuration(), maxRejectionCooldown)
+		speculation.nextScanTime = now + max(rejectionCooldown, retryAfter)
 	}
 	if call.state != callRunning {
 		return

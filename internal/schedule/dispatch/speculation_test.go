@@ -152,3 +152,11 @@ func TestRejectionSuspendsSpeculativeCalls(t *testing.T) {
 	require.Empty(t, fixture.takeStarts(rejectionCooldown-1))
 	fixture.takeOneStart(time.Second)
 }
+
+func TestOneLongRetryAfterSuspendsSpeculativeCallsOnlyBriefly(t *testing.T) {
+	fixture := newFixture(t, 2)
+	fixture.addStraggler(&pb.Model{HedgeBudget: 1})
+	_, report := rejectCall(24 * time.Hour)
+	fixture.sendReport(fixture.takeOneStart(time.Minute), report)
+	fixture.takeOneStart(2 * time.Minute)
+}
