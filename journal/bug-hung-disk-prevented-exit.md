@@ -2,7 +2,7 @@
 
 **Found by** the model that wrote the [detection of hung disks](hung-disks.md).
 
-**How it showed.** After SIGTERM or its decommission, the process ran until the disk answered.
+**How it showed.** After SIGTERM, the process ran until the disk answered.
 
 **Cause.** A stop waited for every goroutine and then flushed the stores, without a bound.
 
@@ -11,6 +11,7 @@ That is a crash, which loses nothing. The bound is 2 s only if the disk was alre
 saturated disk.
 
 **Limit.** A thread in an uninterruptible system call, as under `fsfreeze`, survives even SIGKILL. The kernel reaps the process only after it returns.
+A decommissioned server first records its removal on that disk, so it needs the signal too.
 
 **Tests.** `TestHost_StopsAlthoughItsDiskHangs` and `TestServerWithAFrozenFileSystemExitsAfterSIGTERM`.
 

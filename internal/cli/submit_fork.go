@@ -31,6 +31,9 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	if err != nil {
 		return err
 	}
+	if recorded := submission.Spec.GetOrigin(); recorded != nil {
+		recorded.HistoryId = snapshot.GetHistoryID()
+	}
 	if err := submission.Edits.ClearReachedDestinations(submission.Spec, snapshot.Agents); err != nil {
 		return err
 	}

@@ -30,9 +30,10 @@ func (check *verification) checkCarriedMessages(ctx context.Context, spec *pb.Ru
 	}
 	for _, source := range sources {
 		digest, err := check.computeAgentsDigest(ctx, spec, source)
-		isUnreadable := client.HasCode(err, api.CodeNotFound) || client.HasCode(err, api.CodeInvalidState)
+		isUnreadable := client.HasCode(err, api.CodeNotFound) || client.HasCode(err, api.CodeInvalidState) ||
+			client.IsHistoryChange(err)
 		switch {
-		case isUnreadable && source != run.RunReference: // The origin was just deleted, or awaits a rewind.
+		case isUnreadable && source != run.RunReference: // The origin was just deleted, or has lost steps.
 		case err != nil:
 			return err
 		case digest != run.AgentsDigest:
@@ -55,6 +56,9 @@ func (check *verification) computeAgentsDigest(
 	})
 	if err != nil {
 		return "", err
+	}
+	if source != run.RunReference {
+		ctx = client.WithHistoryGuard(ctx, client.NewHistoryGuard(spec.GetOrigin().GetHistoryId()))
 	}
 	err = run.ScanUndeliveredMessages(ctx, source, run.FirstStep, func(id string, message world.InboxMessage) error {
 		if recipient, exists := check.ids.FindIndex(id); exists {

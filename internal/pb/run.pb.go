@@ -1422,7 +1422,9 @@ type ForkOrigin struct {
 	Uid      string `protobuf:"bytes,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	RewindId string `protobuf:"bytes,3,opt,name=rewind_id,json=rewindId,proto3" json:"rewind_id,omitempty"`
 	// SHA-256 of the edits, or empty without any.
-	EditsDigest   []byte `protobuf:"bytes,4,opt,name=edits_digest,json=editsDigest,proto3" json:"edits_digest,omitempty"`
+	EditsDigest []byte `protobuf:"bytes,4,opt,name=edits_digest,json=editsDigest,proto3" json:"edits_digest,omitempty"`
+	// The Outstep-History header of the states. Unlike rewind_id, it also changes if the origin repeats lost steps.
+	HistoryId     string `protobuf:"bytes,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,6 +1485,13 @@ func (x *ForkOrigin) GetEditsDigest() []byte {
 		return x.EditsDigest
 	}
 	return nil
+}
+
+func (x *ForkOrigin) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
 }
 
 // ParamChange replaces RunSpec.params in the requests of a step and of later ones.
@@ -1865,13 +1874,15 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\rcounter_names\x18\x0e \x03(\tR\fcounterNames\x12<\n" +
 	"\rparam_changes\x18\x0f \x03(\v2\x17.outstep.v1.ParamChangeR\fparamChanges\x12%\n" +
 	"\x0eearlier_totals\x18\x10 \x03(\fR\rearlierTotals\x12.\n" +
-	"\x06origin\x18  \x01(\v2\x16.outstep.v1.ForkOriginR\x06origin\"p\n" +
+	"\x06origin\x18  \x01(\v2\x16.outstep.v1.ForkOriginR\x06origin\"\x8f\x01\n" +
 	"\n" +
 	"ForkOrigin\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\x12\x1b\n" +
 	"\trewind_id\x18\x03 \x01(\tR\brewindId\x12!\n" +
-	"\fedits_digest\x18\x04 \x01(\fR\veditsDigest\"9\n" +
+	"\fedits_digest\x18\x04 \x01(\fR\veditsDigest\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x05 \x01(\tR\thistoryId\"9\n" +
 	"\vParamChange\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x16\n" +
 	"\x06params\x18\x02 \x01(\tR\x06params\"\xe4\a\n" +

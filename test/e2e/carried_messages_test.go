@@ -108,3 +108,16 @@ func TestAForkRefusesMessagesOfAnotherHistoryThanItsStates(t *testing.T) {
 	startOutstep(t, "submit", origin.writeEditedFork(path, 3), "--run-id", origin.id+"-fork", "--servers", address).
 		requireExit(1, "lost steps and saved them again")
 }
+
+func TestVerifyIgnoresAnOriginThatHasRepeatedItsSteps(t *testing.T) {
+	t.Parallel()
+	origin, path, _ := startEffectsRun(t)
+	fork := origin.cluster.submitRun(t, origin.writeEditedFork(path, 3), "--set=steps=3")
+	address := origin.cluster.startModifyingProxy(t, func(response *http.Response) {
+		if originPath := "/" + origin.id + "/undelivered/"; strings.Contains(response.Request.URL.Path, originPath) {
+			replaceResponseBody(response, originPath, "")
+			response.Header.Set("Outstep-History", strings.Repeat("0", 31)+"1")
+		}
+	})
+	runOutstep(t, "verify", fork.id, "--servers", address)
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 
@@ -10,6 +11,21 @@ import (
 
 // HistoryGuard holds the first api.HistoryHeader of some responses, and refuses those of another history.
 type HistoryGuard struct{ first atomic.Pointer[string] }
+
+// NewHistoryGuard returns a guard that expects historyID, unless that is empty.
+func NewHistoryGuard(historyID string) *HistoryGuard {
+	guard := new(HistoryGuard)
+	if historyID != "" {
+		guard.first.Store(&historyID)
+	}
+	return guard
+}
+
+// GetHistoryID requires that a scan has succeeded under guard.
+func (guard *HistoryGuard) GetHistoryID() string { return *guard.first.Load() }
+
+// IsHistoryChange reports whether a guard has refused a response.
+func IsHistoryChange(err error) bool { return errors.Is(err, errRewound) }
 
 type historyGuardKey struct{}
 

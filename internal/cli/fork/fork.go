@@ -75,6 +75,9 @@ func ReadSnapshot(
 		cluster.ScanStoredRecords(guardedCtx, origin.RunReference, selection, func(*world.Record) error { return nil })
 }
 
+// GetHistoryID returns pb.ForkOrigin.history_id.
+func (snapshot *Snapshot) GetHistoryID() string { return snapshot.history.GetHistoryID() }
+
 func copyAgent(ids world.AgentIDs, record *world.Record) world.Agent {
 	agent := world.Agent{
 		ID: ids[record.Agent], Position: record.Position,
