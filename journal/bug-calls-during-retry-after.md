@@ -14,3 +14,6 @@ so they wait for a minute at most.
 **Tests.** `TestNoCallReachesAnEndpointDuringItsRetryAfter`. `TestAdmissionHonorsPausesAndRecoversFromAnyFaults` checks the
 endpoint's delay again. Its earliest form needed only three rejections in a row, which contradicts
 `TestAFewRejectionsWithRetryAfterKeepTheRate`: four rejections within milliseconds must not stop 256 slots.
+
+**Side effect.** The pause for a spent quota needed ten rejections, which now took 181 s at `Retry-After: 20`. It needs three, over the same
+70 s (`TestASpentQuotaWithAShortRetryAfterPausesTheRunAtTheNextAttempt`).

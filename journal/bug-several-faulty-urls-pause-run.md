@@ -11,3 +11,11 @@ is left.
 **Cost.** A step that no URL can serve gets one attempt at each, so more than five if the run has more URLs.
 
 **Test.** `TestOneWorkingURLAmongManyThatRefusePausesNoRun`.
+
+**A second case.** A random search over faults of workers and URLs found that a fatal error at the only working URL paused the run although
+an avoided one had recovered. The step now gets one attempt there too (`TestAnAvoidedURLIsTriedAgainBeforeAPause`).
+
+**Remaining.** In that search, up to three of four workers and two of three URLs failed at once, in ways that changed after 10 s. Of 1,500
+runs, 51 still paused, instead of 95, and 14 made fewer than ten calls in their fifth and sixth minute. The shortest cases of a pause have a
+faulty worker beside a faulty URL, whose failures are then counted against the healthy ones. All 14 have calls that hang.
+`TestAFaultyWorkerBesideAFaultyURLPausesNoRun` is expected to fail.

@@ -18,6 +18,8 @@ const (
 	batchRoundSize, batchMemory = 32, 8
 	// A probe has probeLoad of the knee's calls, and costs about two of maxProbeInterval rounds.
 	probeLoad, maxProbeInterval = 0.6, 512
+	// A reported number of output tokens above maxOutputTokenCount is wrong, and would dominate the means.
+	maxOutputTokenCount = 1 << 20
 )
 
 // batchLimit sizes the window of the endpoints of a run whose server has a prefix cache. More calls fill the server's
@@ -88,7 +90,11 @@ func (limit *batchLimit) observeSuccess(now time.Duration, end *End, seconds flo
 	} else if end.HasCachedTokens && limit.shortShare.Value*batchRoundSize > 1 {
 		evictedShare = 0
 	}
-	logTime := math.Log(seconds / max(1, end.OutputTokenCount))
+	tokenCount := max(1, end.OutputTokenCount)
+	if tokenCount > maxOutputTokenCount {
+		tokenCount = 1
+	}
+	logTime := math.Log(seconds / tokenCount)
 	concurrency := float64(end.RunningCount+int(end.Snapshot.concurrency)) / 2
 	limit.round.addSample(logTime, math.Log(concurrency)-logTime, evictedShare, math.Inf(1))
 	totalConcurrency := limit.round.getConcurrency() * limit.endpointCount

@@ -188,3 +188,15 @@ func TestOneHeldCallDoesNotFillTheLimitAfterAnOutage(t *testing.T) {
 	service.rejectDuring(3*time.Second, 0, func() bool { return true })
 	service.assertRecovery(0)
 }
+
+func TestImpossibleTokenCountsKeepTheRate(t *testing.T) {
+	service, random := newServiceWithoutRuns(t, 2, 64), rand.New(rand.NewPCG(1, 1))
+	service.addColdRun(500, 1000, buildModelAt("a"))
+	drawCount := func() float64 { return float64(random.IntN(2)) * 1e18 }
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		latency, report := respondInASecond(start)
+		report.Usage = usageMap{pb.CachedTokensUsage: drawCount(), pb.CompletionTokensUsage: drawCount()}
+		return latency, report
+	}
+	require.Greater(t, service.serveCalls(2*time.Minute), 100*120)
+}

@@ -369,3 +369,17 @@ func TestARunThatOneEndpointRejectsKeepsCallingItsOther(t *testing.T) {
 	service.serveCalls(200 * time.Second)
 	require.Greater(t, run.savedStepCount-savedCount, int64(700))
 }
+
+func TestASpentQuotaWithAShortRetryAfterPausesTheRunAtTheNextAttempt(t *testing.T) {
+	const retryAfter = 20 * time.Second
+	service := newServiceWithoutRuns(t, 2, 20)
+	service.addColdRun(12, 1000, buildModelAt("a"))
+	service.serveCalls(5 * time.Second)
+	service.respond = func(Start) (time.Duration, *pb.CallReport) {
+		latency, report := rejectCall(retryAfter)
+		report.MayBeQuotaExhausted = true
+		return latency, report
+	}
+	service.serveCalls(maxRateLimitDuration + retryAfter)
+	require.Len(t, service.Pauses, 1)
+}

@@ -80,6 +80,18 @@ func TestOneWorkingURLAmongManyThatRefusePausesNoRun(t *testing.T) {
 	}
 }
 
+func TestAnAvoidedURLIsTriedAgainBeforeAPause(t *testing.T) {
+	for _, shape := range townShapes {
+		service := newServiceWithoutRuns(t, 1, 8)
+		service.addColdRun(shape.agentCount, shape.spacing, buildModelAt("a", "b"))
+		service.injectFault(refusalsByName["404"], func(start Start) bool { return start.URLIndex == 0 })
+		service.serveCalls(10 * time.Second)
+		service.injectFault(refusalsByName["TLS"], func(start Start) bool { return start.URLIndex == 1 })
+		service.serveCalls(time.Minute)
+		require.Empty(t, service.Pauses, shape)
+	}
+}
+
 func TestAMisconfiguredWorkerIsNamedAndPausesNoRun(t *testing.T) {
 	for name, respond := range refusalsByName {
 		for _, shape := range townShapes {

@@ -197,3 +197,25 @@ func TestARunGetsSlotsFromOneThatWasNeverAnswered(t *testing.T) {
 	service.addColdRun(200, 1000, buildModelAt("b"))
 	require.Positive(knownbug.ExpectFailure(t), service.serveCalls(defaultTimeout/2))
 }
+
+func TestAFaultyWorkerBesideAFaultyURLPausesNoRun(t *testing.T) {
+	pauseCount, respondWithError := 0, buildRefusal(pb.Outcome_OUTCOME_FAILED, 500)
+	for _, shape := range townShapes {
+		for _, healthyDuration := range []time.Duration{0, 10 * time.Second} {
+			service := newServiceWithoutRuns(t, 2, 8)
+			service.addColdRun(shape.agentCount, shape.spacing, buildModelAt("a", "b"))
+			service.serveCalls(healthyDuration)
+			service.injectFault(respondWithError, func(start Start) bool { return start.URLIndex == 0 })
+			service.serveCalls(10 * time.Second)
+			service.injectFault(func(start Start) (time.Duration, *pb.CallReport) {
+				if start.Worker == 2 {
+					return refusalsByName["TLS"](start)
+				}
+				return respondWithError(start)
+			}, func(start Start) bool { return start.Worker == 2 || start.URLIndex == 1 })
+			service.serveCalls(2 * time.Minute)
+			pauseCount += len(service.Pauses)
+		}
+	}
+	require.Zero(knownbug.ExpectFailure(t), pauseCount)
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/routing"
 )
 
 // quotaDelay describes the rejections in retryTable.quotaErrors whose Retry-After exceeds maxRateLimitDuration.
@@ -23,7 +24,9 @@ func (run *Run) countQuotaError(now time.Duration, failed *call, report *pb.Call
 	series.addFailure(now)
 	pause.Cause = "the quota seems exhausted: " + series.formatSummary(now, "were rejected") +
 		", the last with: " + pause.Cause
-	if series.hasLasted(now, maxRateLimitDuration) && run.callCounts.running == 0 {
+	// During a Retry-After, the endpoint gets too few calls for maxFailureCount.
+	hasLasted := series.count >= routing.FailureThreshold && now-series.firstTime >= maxRateLimitDuration
+	if hasLasted && run.callCounts.running == 0 {
 		run.requestPause(pause)
 	}
 	retryAfter := report.GetRetryAfter().AsDuration()

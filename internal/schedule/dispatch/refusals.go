@@ -124,7 +124,7 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 	case retry.refused.hasLasted(now, run.model.GetRetryTimeout().AsDuration()):
 		return true
 	case 0 < retry.chain.length && retry.chain.length < retry.getMaxChainLength(),
-		!isModelWorking && len(run.listUntriedRoutes(retry)) > 0:
+		!isModelWorking && len(run.listUntriedRoutes(now, retry)) > 0:
 		return false
 	case len(workerIDs) >= maxFailureCount:
 		return true
@@ -140,17 +140,34 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 	return (hasTwoWorkers || !run.hasOtherWorker(first, true)) && (hasTwoURLs || !hasOtherRoute || isModelWorking)
 }
 
-// listUntriedRoutes returns the working routes whose entry in Model.Urls has not refused the step.
-func (run *Run) listUntriedRoutes(retry *retryState) []routing.Route {
-	hasRefused := map[int32]bool{}
-	for _, key := range retry.refusals {
-		if route, ok := run.routes.FindRoute(key.endpoint); ok {
-			hasRefused[route.URLIndex] = true
+// markURLTried reports whether this is the step's first attempt at that entry of Model.Urls since its first refusal.
+func (run *Run) markURLTried(retry *retryState, endpoint *routing.Endpoint) bool {
+	route, ok := run.routes.FindRoute(endpoint)
+	isNew := ok && !slices.Contains(retry.triedURLIndexes, route.URLIndex)
+	if isNew {
+		retry.triedURLIndexes = append(retry.triedURLIndexes, route.URLIndex)
+	}
+	return isNew
+}
+
+// listUntriedRoutes returns the working routes that are not in retry.triedURLIndexes. Without
+// any, it returns the others that can take the step now, since they may have recovered.
+func (run *Run) listUntriedRoutes(now time.Duration, retry *retryState) []routing.Route {
+	var working, failed []routing.Route
+	for _, route := range run.routes.List() {
+		switch {
+		case slices.Contains(retry.triedURLIndexes, route.URLIndex):
+		case route.IsWorking():
+			working = append(working, route)
+		case now < retry.retryTimes[route.Endpoint]:
+		case route.CanStartCall(now, false), retry.keyVariant == 0: // Without a response, waiting costs nothing.
+			failed = append(failed, route)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(run.routes.List()), func(route routing.Route) bool {
-		return hasRefused[route.URLIndex] || !route.IsWorking()
-	})
+	if len(working) > 0 {
+		return working
+	}
+	return failed
 }
 
 // selectUntriedRoute replaces preferred if it has refused the step, and a URL that has not is open.
@@ -158,7 +175,7 @@ func (run *Run) listUntriedRoutes(retry *retryState) []routing.Route {
 func (run *Run) selectUntriedRoute(
 	now time.Duration, retry *retryState, preferred routing.Route, isPrefetch bool,
 ) routing.Route {
-	untried := run.listUntriedRoutes(retry)
+	untried := run.listUntriedRoutes(now, retry)
 	index := slices.IndexFunc(untried, func(route routing.Route) bool { return route.CanStartCall(now, isPrefetch) })
 	if index < 0 || slices.Contains(untried, preferred) {
 		return preferred

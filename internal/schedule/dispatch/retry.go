@@ -42,7 +42,8 @@ type retryState struct {
 	overtakenCount int
 	overtakenTime  time.Duration
 	// refusals has the path of each failure in refused.
-	refusals []pathKey
+	refusals        []pathKey
+	triedURLIndexes []int32
 	// lastWorkerID made the latest attempt. retestID, unless 0, should make the next one, as retestedIDs have.
 	lastWorkerID, retestID WorkerID
 	retestedIDs            []WorkerID
@@ -177,6 +178,7 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 		retry.retestedIDs = append(retry.retestedIDs, retry.retestID)
 	}
 	retry.retestID = 0
+	isNewURL := (retry.refused.count > 0 || isRefusal(report)) && run.markURLTried(retry, failed.endpoint)
 	run.countFailure(now, failed, report, cause.isStep)
 
 	timers, retryAfter := &run.retries.backoffTimers, report.GetRetryAfter().AsDuration()
@@ -189,7 +191,7 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	}
 	retry.endpoint, retry.minRetryTime = failed.endpoint, now+min(retryAfter, routing.MaxGlobalRetryAfter)
 	backoff := run.drawStepBackoff(now, failed, report.GetOutcome(), cause.isStep)
-	if isRefusal(report) && len(run.listUntriedRoutes(retry)) > 0 {
+	if isNewURL && len(run.listUntriedRoutes(now, retry)) > 0 {
 		backoff = min(backoff, initialBackoff)
 	}
 	run.delayStep(failed.Agent, timers, now+retryAfter+backoff)
@@ -246,7 +248,13 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 		if report.MayBeBilled() {
 			retry.keyVariant++
 		}
-		if !isRefusal(report) || run.isRefusedEverywhere(now, retry, 1) && !run.requestRetest(now, retry, failed) {
+		// Such attempts are free, and a run that has had a success may have a path that still works.
+		minCount := 1
+		if run.retries.lastSuccessTime > 0 && max(len(run.dispatcher.workers), len(run.routes.List())) > 1 {
+			minCount = maxInvalidCount
+		}
+		if !isRefusal(report) || run.isRefusedEverywhere(now, retry, minCount) &&
+			!run.requestRetest(now, retry, failed) {
 			run.requestPause(pause)
 		}
 	}
