@@ -292,8 +292,8 @@ func (oracle *banOracle) observeReport(now time.Duration, id CallID, report *pb.
 		oracle.rejectionCount, oracle.firstTime = 1, now
 	default:
 		oracle.rejectionCount++
-		if oracle.rejectionCount >= routing.FailureThreshold && len(oracle.openCalls) == 0 &&
-			now-oracle.firstTime >= routing.MinBanDuration {
+		if oracle.rejectionCount >= 3 && len(oracle.openCalls) == 0 &&
+			now-oracle.firstTime >= 1100*time.Millisecond {
 			oracle.resumeTime = max(oracle.resumeTime, now+report.RetryAfter.AsDuration())
 		}
 	}

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// MinBanDuration is the time for which an endpoint must reject every new call, and at least FailureThreshold of
+	// minBanDuration is the time for which an endpoint must reject every new call, and at least FailureThreshold of
 	// them, before its Retry-After applies to all steps. A limit for each second causes shorter series.
-	MinBanDuration = 1100 * time.Millisecond
+	minBanDuration = 1100 * time.Millisecond
 	// A Retry-After above maxSharedRetryAfter applies in full from minLongBanCount rejections, and only to their runs.
 	minLongBanCount = 8
 )
@@ -40,7 +40,7 @@ func (series *rejectionSeries) observeEnd(now time.Duration, end *admission.End)
 		return false
 	}
 	series.count++
-	return series.count >= FailureThreshold && series.pendingCount == 0 && now-series.firstTime >= MinBanDuration
+	return series.count >= FailureThreshold && series.pendingCount == 0 && now-series.firstTime >= minBanDuration
 }
 
 // ApplyRetryAfter follows Endpoint.ObserveEnd. It may close the route, except to probes, and returns until when.
