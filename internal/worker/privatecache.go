@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"runtime/debug"
 	"sync"
 
 	"outstep/internal/pb"
@@ -15,8 +14,8 @@ const maxAnnouncedValueCount = 20_000
 
 // getPrivateCacheBytes allows for 25 agents of 200 KB for each slot.
 func getPrivateCacheBytes(slotCount int) int {
-	// Garbage collection can double the cache's memory. A negative argument only reads GOMEMLIMIT.
-	return int(min(8<<20+int64(slotCount)*(5<<20), 2<<30-1, debug.SetMemoryLimit(-1)/3))
+	// Garbage collection can double the cache's memory.
+	return int(min(8<<20+int64(slotCount)*(5<<20), 2<<30-1, configuredMemoryLimit/3))
 }
 
 // privateValue is a version of an agent's private value that this process has fetched or produced.

@@ -18,10 +18,13 @@ const (
 var ballast []byte //nolint:unused
 
 // ConfigureRuntime sizes the Go runtime for a process that runs only a worker, so
-// that a machine can hold a thousand of them. The GOMAXPROCS variable takes precedence.
+// that a machine can hold a thousand of them. The variables GOMAXPROCS and GOGC take precedence.
 func ConfigureRuntime(slotCount int) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(1+slotCount/slotsPerThread, runtime.GOMAXPROCS(0)))
+	}
+	if os.Getenv("GOGC") == "" {
+		limitGarbage()
 	}
 	ballast = make([]byte, max(min(slotCount, maxBallastBytes/ballastBytesPerSlot), 0)*ballastBytesPerSlot)
 }

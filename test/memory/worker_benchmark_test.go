@@ -41,8 +41,6 @@ type workload struct {
 	workerCount, agentCount, stepCount, maxNeighbors int
 	// idleStepCount of each agent's steps need no call.
 	idleStepCount int
-	// recordBytes is the size of a large record. Each slot may hold one beyond maxWorkerBytes while saving is slow.
-	recordBytes int
 	// public is JSON. model holds the model's YAML keys other than url; the default is kind http.
 	public, model string
 	// buildResponse returns the parts of the response to the model's callCount-th call.
@@ -77,7 +75,6 @@ func listWorkloads() []workload {
 		},
 	}, {
 		name: "records_2MiB", workerCount: 1, agentCount: 250, stepCount: 3, maxNeighbors: 1, public: "0",
-		recordBytes: world.MaxPrivateBytes + world.MaxOutputBytes,
 		buildResponse: func(callCount int64) []string {
 			return []string{fmt.Sprintf(`{"private":"%d`, callCount), value, `","output":"`, value, `"}`}
 		},
@@ -144,8 +141,7 @@ func (workload *workload) measureRun(b *testing.B, binary string) {
 	b.ReportMetric(float64(peakBytes>>20), "MiB/worker")
 	repeatedCount := int(callCount.Load()) - workload.agentCount*(workload.stepCount-workload.idleStepCount)
 	b.ReportMetric(float64(repeatedCount), "repeated-calls")
-	maxBytes := maxWorkerBytes + slotCount*workload.recordBytes
-	assert.LessOrEqual(b, int(peakBytes>>20), maxBytes>>20, "peak MiB of the largest worker")
+	assert.LessOrEqual(b, int(peakBytes>>20), maxWorkerBytes>>20, "peak MiB of the largest worker")
 	assert.Zero(b, repeatedCount, "repeated calls; standard error of outstep run:\n%s", &output)
 }
 
