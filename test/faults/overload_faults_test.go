@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"os"
 	"sync"
 	"time"
 
@@ -76,9 +77,12 @@ func crashDuring(_ *harness, server *cluster.Process, action func()) {
 
 func freezeDuring(_ *harness, server *cluster.Process, action func()) { pauseDuring(action, server) }
 
-// throttleDuring leaves each of servers 8% of its core, as a CPU quota does. The leader must keep its role.
+// throttleDuring leaves each of servers 5% of its core, as a CPU quota does. The leader must keep its role.
 func throttleDuring(h *harness, action func(), servers ...*cluster.Process) {
-	const quota, period = 8 * time.Millisecond, 100 * time.Millisecond
+	quota, period := 5*time.Millisecond, 100*time.Millisecond
+	if len(servers) > 1 && os.Getenv(fullCheckVariable) != "exhaustive" {
+		quota = 8 * time.Millisecond // A whole cluster stalls at 3%, and stolen CPU time may count toward the quota.
+	}
 	electionCount := countElections(h)
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var throttles sync.WaitGroup
