@@ -13,3 +13,5 @@ at once. `max_usage_per_call` tells them apart.
 **Cost.** A run of very cheap calls slows down earlier before its token budget.
 
 **Test.** `TestCheapCallsAdmitNoWindowOfExpensiveOnes` in package `dispatch`.
+
+`TestACostJumpKeepsABudgetThatIsNotInTokens` is expected to fail.

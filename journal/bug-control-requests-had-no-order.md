@@ -32,3 +32,5 @@ entry. Earlier releases ignore that field, and backups omit it. A submission tha
 a repeated plain `resume` from a second one. HTTP clients close both gaps with `control_version` and `request_id`.
 
 **Tests.** `control_test.go` in the coordinator and the client, and `TestFrozenServerDiscardsTheRequestsOfClientsThatHaveLeft`.
+
+`TestRepeatedHTTPResumeKeepsThePauseStep` is expected to fail.

@@ -18,3 +18,6 @@ an estimated budget, a paid call that reports nothing and only moves its agent s
 **Tests.** `TestAReportedZeroDoesNotMakeUnreportedResponsesFree`, `TestAnEstimatedBudgetChargesAFasterModelThatReportsNoUsage`,
 `TestExactBudgetCountsFasterCallsThatReportNoUsage`. The fast free steps of `TestFreeStepsPauseNoRun` now take 40 ms instead of
 100 ms.
+
+`TestEstimatedBudgetCountsPaidCallsThatOnlyMoveTheirAgent` and `TestEstimatedBudgetCountsNoSlowFreeStep` show the two costs, and
+are expected to fail.

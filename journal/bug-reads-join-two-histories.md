@@ -26,3 +26,5 @@ Comparing them would fail exports of the latest step at ordinary elections.
 **Tests.** `TestScanFailsIfEveryShardChangesItsHistoryMeanwhile`, `TestAScanNamesTheLastGenerationThatMayHaveSavedItsRecords`,
 `TestScansOfTwoHistoriesHaveDifferentHistoryIDs`, `TestARefusedRecordStaysRefusedWhileTheOtherBranchIsDown` and
 `TestABackupFailsIfItsStepsMayHaveBeenSavedAgainOrTheModelChanged`. The backup's bug depends on timing, and did not show again on real processes before the fix.
+
+`TestTheHistoryIDChangesIfAReopenedShardSavesASelectedStepAgain` is expected to fail.

@@ -19,3 +19,5 @@ since a rollback can make the new model compute those steps again.
 
 **Tests.** `TestAForkReusesTheLeadingStepsOfACanceledOrigin`, `TestAForkReusesTheLeadingStepsOfAnInterruptedOrigin`,
 `TestACallOfACanceledOriginIsAMissIfALostStepMayHaveBeenItsNeighbor` and `TestAResubmissionReportsThatTheOriginsModelChangeHasEndedReuse`.
+
+`TestReuseDoesNotEndSilentlyAtTheOriginsModelChange` and `TestReuseCopiesStepsNearALaggardOfACanceledOrigin` are expected to fail.

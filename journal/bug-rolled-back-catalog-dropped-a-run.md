@@ -26,3 +26,5 @@ under which `outstep delete` frees kept records. That also costs one command aft
 
 **The simulation** required every staging entry to disappear, which is the deletion that this fix prevents, and 2 of about 3,000 new seeds
 failed on that. It now lets an entry remain only if its own history shows that another shard has opened the run.
+
+`TestRunCanBeDeletedAfterShardZeroRollsBackToBeforeItsCreation` is expected to fail.

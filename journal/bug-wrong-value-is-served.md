@@ -25,3 +25,5 @@ of a mailbox, and costs a read for each applied message. Reading each inbox from
 
 **Tests.** `TestRepair_ReplacesAWrongValueThatNoReadReturns`, `TestReplicaServesNoWrongContentUnderValidChecksums` and
 `TestFormat3StoreOpensWholeAndEqualsAReplicaWithChecksums`.
+
+`TestReplicaWithoutAKeyOfTheMessageIndexOmitsNoMessage` and `TestRepair_CheckpointCopiesNoStoreThatLacksAKey` are expected to fail.

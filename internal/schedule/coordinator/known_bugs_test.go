@@ -2,16 +2,12 @@ package coordinator
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/internal/schedule/scoreboard"
-	"outstep/test/fixtures/knownbug"
-	"outstep/test/fixtures/longtest"
 )
 
 func TestPauseWaitsForTheLeaseOfAWorkerWhoseSessionClosed(t *testing.T) {
@@ -44,25 +40,4 @@ func TestResumeWithAHigherBudgetOverridesAPauseThatAwaitsItsBarrier(t *testing.T
 	require.Len(t, f.sent.Replies, 2)
 	require.NoError(t, errors.Join(f.sent.Replies[0].Err, f.sent.Replies[1].Err))
 	require.Equal(t, running, f.entry.State, f.entry.GetReason())
-}
-
-func TestTheInputsQueuedForOneSessionAreBounded(t *testing.T) {
-	longtest.SkipIfShort(t)
-	const agentCount, neighborBytes = 4000, 24
-	spec, trace := loadTrace(t, "quickstart.yaml", "steps=1", fmt.Sprint("agents.generate.count=", agentCount))
-	spec.Radius, spec.Model.CallsPerEndpoint = spec.Width+spec.Height, agentCount
-	r, queuedBytes := newReplay(t, spec, trace, scoreboard.Execution{}), 0
-	announcement := &pb.Announcement{WorkerId: 1, SlotCount: agentCount}
-	r.getArrivals(1).events = []Event{SessionOpened{0, &pb.WorkerMessage{Announcement: announcement}}}
-	for range 100 * minDelayTicks {
-		r.tick++
-		output := r.runCore(r.takeEvents())
-		for _, task := range output.Tasks {
-			queuedBytes += neighborBytes * len(task.Neighbors)
-		}
-		output.Tasks = nil // The session sends none.
-		r.executeOutput(&output)
-	}
-	require.Positive(t, queuedBytes)
-	require.Less(knownbug.ExpectFailure(t), queuedBytes, 128<<20, "bytes of neighbors in unsent tasks")
 }

@@ -120,9 +120,9 @@ func TestRepair_ShardWithALostRecordReplacesADiskAndMoves(t *testing.T) {
 	})
 }
 
-// Node 2 lags, and has the only correct copy of a value when it asks node 1 for a checkpoint.
-func TestRepair_CheckpointCopiesNoWrongValue(t *testing.T) {
-	t.Parallel()
+// startWithWrongRecord edits node 1's first record. Node 2 lags, and has its only correct copy when it asks node 1 for
+// a checkpoint.
+func startWithWrongRecord(t *testing.T, edit func(database *pebble.DB, key, value []byte) error) *storeCluster {
 	c := stopWithLaggingNode(t)
 	database, err := pebble.Open(filepath.Join(c.network.nodes[1].config.Directory, "shard-0/state-0"),
 		&pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
@@ -130,11 +130,26 @@ func TestRepair_CheckpointCopiesNoWrongValue(t *testing.T) {
 	iterator, err := database.NewIter(nil)
 	require.NoError(t, err)
 	require.True(t, iterator.SeekGE([]byte("r")))
-	changed := bytes.Clone(iterator.Value())
-	changed[len(changed)/2] ^= 1
-	require.NoError(t, database.Set(iterator.Key(), changed, pebble.NoSync))
+	require.NoError(t, edit(database, iterator.Key(), bytes.Clone(iterator.Value())))
 	require.NoError(t, errors.Join(iterator.Close(), database.Flush(), database.Close()))
 	c.start(1, 2, 3)
 	c.network.waitUntil("all are ready", func() bool { return c.hosts[2].IsReady() && c.hosts[3].IsReady() })
-	c.requireIntact()
+	return c
+}
+
+func TestRepair_CheckpointCopiesNoWrongValue(t *testing.T) {
+	t.Parallel()
+	startWithWrongRecord(t, func(database *pebble.DB, key, value []byte) error {
+		value[len(value)/2] ^= 1
+		return database.Set(key, value, pebble.NoSync)
+	}).requireIntact()
+}
+
+func TestRepair_CheckpointCopiesNoStoreThatLacksAKey(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	c := startWithWrongRecord(t, func(database *pebble.DB, key, _ []byte) error {
+		return database.Delete(key, pebble.NoSync)
+	})
+	require.True(knownbug.ExpectFailure(t), c.isReadable(2, 0, 0), "node 2 has lost its copy of the record")
 }
