@@ -11,6 +11,8 @@ var corruptionBugs = []caseBug{
 			replaceCode("storage/replica", "checkpoint.go", "current.state.VerifyCheckpointFile(path)", "error(nil)"),
 			replaceCode("storage/replica", "checkpoint.go",
 				"g.machines.getCurrent().VerifyCheckpointFile", "func(string) error { return nil }"),
+			replaceCode("storage/replica", "checkpoint.go",
+				"current.contentCheck.readRemainingPages(ctx, current.state.ReadPage)", "error(nil)"),
 			replaceCode("server/scrub", "pacing.go", "interval := minPassInterval", "interval := maxPassInterval")),
 		"bit_flip_then_new_followers", oneOnThree, "has copied the flipped bit",
 	},
