@@ -16,3 +16,10 @@ a server of the original still reaches it. Tests: `TestACopyContactsNoServerOfTh
 Another model tester named the lost server at a new address in the copy's `--peers`. The map kept the original's address, to which a
 server that was added later sent its removal notice. A relocated recovery now stores the address from `--peers`. Independently, a server
 ignores a notice from a node id that it hears at another address. Test: `TestARecoveredCopyKeepsNoAddressOfALostServerThatItsPeersName`.
+
+## A copy of a grown cluster
+
+The same tester's copy served the original's records. Once a server outside its `--peers` had contacted it, it dialed that server at the
+map's address. It now uses the reported one. Reading found a second gap: a copy that got a leader stored its new addresses, no longer
+looked like a copy, and dialed the members that had not been copied. That map now clears their addresses, until they report or
+`cluster add` names one. Test: `TestACopyOfAGrownClusterDialsOnlyReportedAddressesEvenOnceItHasALeader`.

@@ -100,10 +100,10 @@ func addServer(next *pb.ClusterMap, id uint64, address string) error {
 		return fmt.Errorf("the address of node %d must have 1 to %d bytes, got %d", id, maxAddressBytes, len(address))
 	case isRemoved(server):
 		return newRemovalError(id)
-	case server != nil && server.Address != address:
+	case server != nil && cmp.Or(server.Address, address) != address:
 		return fmt.Errorf("node %d is already a member, with address %q", id, server.Address)
 	case server != nil:
-		server.State = pb.ServerState_SERVER_STATE_ACTIVE
+		server.Address, server.State = address, pb.ServerState_SERVER_STATE_ACTIVE
 	case len(next.Servers) >= maxServerCount:
 		return fmt.Errorf("a cluster can have at most %d servers, removed ones included", maxServerCount)
 	default:

@@ -9,7 +9,6 @@
 package placement
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -195,8 +194,8 @@ func (c *Core) listAddresses() map[uint64]string {
 	}
 	addresses := map[uint64]string{}
 	for _, server := range listMembers(c.clusterMap) {
-		if !c.mayBelongToOriginal(server.Id) {
-			addresses[server.Id] = cmp.Or(c.config.Addresses[server.Id], server.Address)
+		if address := c.chooseAddress(server); address != "" {
+			addresses[server.Id] = address
 		}
 	}
 	return addresses

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -137,8 +136,11 @@ func (c *Core) HandleRemovalNotice(senderID uint64, report *pb.NodeReport) {
 func (c *Core) listRemovedAddresses() map[uint64]string {
 	addresses := map[uint64]string{}
 	for _, server := range c.clusterMap.GetServers() {
-		if isRemoved(server) && server.ReportedAddress != "" && !c.mayBelongToOriginal(server.Id) {
-			addresses[server.Id] = cmp.Or(c.config.Addresses[server.Id], server.Address)
+		if !isRemoved(server) || server.ReportedAddress == "" {
+			continue
+		}
+		if address := c.chooseAddress(server); address != "" {
+			addresses[server.Id] = address
 		}
 	}
 	return addresses

@@ -24,3 +24,12 @@ func TestCore_RecoverCluster_KeepsADecommissionThatTheSurvivorsMissed(t *testing
 	require.NoError(t, err)
 	require.NotContains(knownbug.ExpectFailure(t), c.nodes[3].core.GetMap().Shards[0].NodeIds, uint64(4))
 }
+
+func TestPlanner_DrainsAServerDespiteABrokenLinkToTheOnlyTarget(t *testing.T) {
+	c := startCluster(t, 4, 1, 3)
+	c.isCut = func(from, to uint64) bool { return min(from, to) == 1 && max(from, to) == 4 }
+	c.advanceTime(ReportTimeout)
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{3}}))
+	c.advanceTime(time.Minute)
+	require.True(knownbug.ExpectFailure(t), isRemoved(findServer(c.stored, 3)))
+}

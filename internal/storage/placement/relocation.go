@@ -26,6 +26,18 @@ func (c *Core) mayBelongToOriginal(id uint64) bool {
 	return c.config.Addresses[id] == "" && c.reports[id] == nil && c.isRelocated()
 }
 
+// chooseAddress returns the address at which to dial server, or "" if the only known one may be the original's.
+func (c *Core) chooseAddress(server *pb.Server) string {
+	given, reported := c.config.Addresses[server.Id], c.getServerReport(server.Id).GetAddress()
+	switch {
+	case given != "" || c.mayBelongToOriginal(server.Id):
+		return given
+	case server.Address == "" || reported != server.ReportedAddress && c.isRelocated():
+		return reported
+	}
+	return server.Address
+}
+
 // isFromCopy reports whether this server also hears the sender's node id from another address.
 func (c *Core) isFromCopy(senderID uint64, report *pb.NodeReport) bool {
 	heard := c.getServerReport(senderID)

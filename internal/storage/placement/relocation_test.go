@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -53,4 +54,28 @@ func TestARecoveredCopyKeepsNoAddressOfALostServerThatItsPeersName(t *testing.T)
 
 	original.HandleRemovalNotice(1, c.nodes[1].state.Report)
 	require.NoError(t, original.Update(Input{}).Err)
+}
+
+func TestACopyOfAGrownClusterDialsOnlyReportedAddressesEvenOnceItHasALeader(t *testing.T) {
+	c := startCluster(t, 3, 1, 3)
+	c.addNodes(4, 5)
+	c.advanceTime(stableUptime)
+	c.stopNodes(1, 2, 3, 4, 5)
+	founders := map[uint64]string{1: "copy-1:7000", 2: "copy-2:7000", 3: "copy-3:7000"}
+	expected := maps.Clone(founders)
+	expected[4] = "copy-4:7000"
+	for id := range founders {
+		c.nodes[id].config.Addresses = founders
+	}
+	c.nodes[4].config.Addresses = expected
+	c.startNodes(1, 2, 3, 4)
+	for range 20 {
+		c.advanceTime(UpdateInterval)
+		require.Subset(t, expected, c.nodes[1].state.Addresses)
+	}
+	require.Equal(t, expected, c.nodes[1].state.Addresses)
+
+	require.NoError(t, c.commitMap(makeAddition(5)))
+	c.advanceTime(UpdateInterval)
+	require.Contains(t, c.nodes[1].state.Addresses, uint64(5))
 }
