@@ -25,3 +25,13 @@ end the documented restart on copied directories and on replaced disks, and the 
 `placement/holders_test.go`.
 
 `TestStaleServerAndEmptyDisksContinueNoOldHistory` shows what remains, and is expected to fail.
+
+## The stale founding stopped the running group
+
+Another model tester booted those three servers 3 s before their network. They founded the old history, and the running servers then
+exited as diverged, because the later epoch always won. Now a replica yields if the peer has a committed configuration from beyond
+the founder's log, with a quorum on nodes outside the founding. It sets its branch aside if that has no run or step, and otherwise exits
+and keeps it. The old history is still served until the two groups meet.
+
+Comparing the two current configurations was rejected: reverted disks of long-replaced members could then stop a valid epoch. Test:
+`TestAFoundingThatMissedAMovedGroupYieldsToIt`.

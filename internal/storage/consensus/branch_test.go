@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,37 @@ func TestBranchWithUserDataIsKeptAcrossARestart(t *testing.T) {
 	require.False(t, group.replicas[3].GetStatus().IsRemoved)
 	require.ErrorContains(t, group.replicas[1].haltError, "the saved history has diverged")
 	require.ErrorContains(t, group.replicas[1].haltError, "may have the only copy of saved steps")
+}
+
+func TestAFoundingThatMissedAMovedGroupYieldsToIt(t *testing.T) {
+	for _, hasUserData := range []bool{false, true} {
+		group := startScriptedGroup(t, 1, 2, 3)
+		stalePlacement, staleDisk := group.placement, group.cloneDisk(group.replicas[3].disk)
+		currentPlacement := Placement{Nodes: []uint64{4, 5, 6}}
+		group.setPlacement(currentPlacement)
+		group.startEmpty(4, 5, 6)
+		group.requireSettled()
+		moved := slices.Clone(group.replicas[4:])
+		clear(group.replicas[:])
+		clear(group.appliedTerms)
+
+		group.placement = stalePlacement
+		group.startEmpty(1, 2)
+		group.restartReplica(3, staleDisk)
+		require.True(t, group.runUntil(5*ticksPerSecond, group.isSettled))
+		require.True(t, !hasUserData || group.commitEntry())
+		group.runTicks(heartbeatTicks)
+		clear(group.appliedTerms)
+
+		copy(group.replicas[4:], moved)
+		group.setPlacement(currentPlacement)
+		group.runTicks(haltTicks / 2)
+		for id := uint64(1); id <= 3; id++ {
+			require.NoError(t, group.replicas[id+3].haltError)
+			require.Equal(t, !hasUserData, group.replicas[id].GetStatus().IsSuperseded)
+			require.Equal(t, hasUserData, group.replicas[id].haltError != nil)
+			group.stopReplica(id)
+		}
+		group.requireSettled()
+	}
 }
