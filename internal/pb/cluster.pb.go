@@ -254,6 +254,43 @@ func (x *ClusterMap) GetRequestCount() uint64 {
 	return 0
 }
 
+// UnusedCatalog is a detail of GetRun's NOT_FOUND status if the cluster has never held a run.
+type UnusedCatalog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnusedCatalog) Reset() {
+	*x = UnusedCatalog{}
+	mi := &file_outstep_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnusedCatalog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnusedCatalog) ProtoMessage() {}
+
+func (x *UnusedCatalog) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnusedCatalog.ProtoReflect.Descriptor instead.
+func (*UnusedCatalog) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
 type Server struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -269,7 +306,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[2]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +318,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[2]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +331,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Server) GetId() uint64 {
@@ -348,7 +385,7 @@ type ShardPlacement struct {
 
 func (x *ShardPlacement) Reset() {
 	*x = ShardPlacement{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[3]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +397,7 @@ func (x *ShardPlacement) String() string {
 func (*ShardPlacement) ProtoMessage() {}
 
 func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[3]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +410,7 @@ func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPlacement.ProtoReflect.Descriptor instead.
 func (*ShardPlacement) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardPlacement) GetNodeIds() []uint64 {
@@ -420,7 +457,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[4]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +469,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[4]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +482,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MembershipChange) GetAddedServers() []*Server {
@@ -487,7 +524,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[5]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +536,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[5]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +549,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryRequest) GetLostIds() []uint64 {
@@ -539,7 +576,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[6]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +588,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[6]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +601,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryResponse) GetShards() []int32 {
@@ -591,7 +628,7 @@ type ClusterHealth struct {
 
 func (x *ClusterHealth) Reset() {
 	*x = ClusterHealth{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[7]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +640,7 @@ func (x *ClusterHealth) String() string {
 func (*ClusterHealth) ProtoMessage() {}
 
 func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[7]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +653,7 @@ func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth.ProtoReflect.Descriptor instead.
 func (*ClusterHealth) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterHealth) GetMap() *ClusterMap {
@@ -664,7 +701,7 @@ type ServerHealth struct {
 
 func (x *ServerHealth) Reset() {
 	*x = ServerHealth{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[8]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +713,7 @@ func (x *ServerHealth) String() string {
 func (*ServerHealth) ProtoMessage() {}
 
 func (x *ServerHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[8]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +726,7 @@ func (x *ServerHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerHealth.ProtoReflect.Descriptor instead.
 func (*ServerHealth) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ServerHealth) GetId() uint64 {
@@ -758,7 +795,7 @@ type ServerReport struct {
 
 func (x *ServerReport) Reset() {
 	*x = ServerReport{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[9]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +807,7 @@ func (x *ServerReport) String() string {
 func (*ServerReport) ProtoMessage() {}
 
 func (x *ServerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[9]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +820,7 @@ func (x *ServerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerReport.ProtoReflect.Descriptor instead.
 func (*ServerReport) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ServerReport) GetAddress() string {
@@ -899,7 +936,8 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\rreplica_count\x18\x06 \x01(\x05R\freplicaCount\x12,\n" +
 	"\aservers\x18\a \x03(\v2\x12.outstep.v1.ServerR\aservers\x122\n" +
 	"\x06shards\x18\b \x03(\v2\x1a.outstep.v1.ShardPlacementR\x06shards\x12#\n" +
-	"\rrequest_count\x18\t \x01(\x04R\frequestCount\"\xa0\x01\n" +
+	"\rrequest_count\x18\t \x01(\x04R\frequestCount\"\x0f\n" +
+	"\rUnusedCatalog\"\xa0\x01\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -978,38 +1016,39 @@ func file_outstep_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_outstep_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_outstep_v1_cluster_proto_goTypes = []any{
 	(ServerState)(0),            // 0: outstep.v1.ServerState
 	(*ClusterLayout)(nil),       // 1: outstep.v1.ClusterLayout
 	(*ClusterMap)(nil),          // 2: outstep.v1.ClusterMap
-	(*Server)(nil),              // 3: outstep.v1.Server
-	(*ShardPlacement)(nil),      // 4: outstep.v1.ShardPlacement
-	(*MembershipChange)(nil),    // 5: outstep.v1.MembershipChange
-	(*RecoveryRequest)(nil),     // 6: outstep.v1.RecoveryRequest
-	(*RecoveryResponse)(nil),    // 7: outstep.v1.RecoveryResponse
-	(*ClusterHealth)(nil),       // 8: outstep.v1.ClusterHealth
-	(*ServerHealth)(nil),        // 9: outstep.v1.ServerHealth
-	(*ServerReport)(nil),        // 10: outstep.v1.ServerReport
-	nil,                         // 11: outstep.v1.ServerReport.ReplicaBytesEntry
-	nil,                         // 12: outstep.v1.ServerReport.CorruptShardsEntry
-	nil,                         // 13: outstep.v1.ServerReport.WaitReasonsEntry
-	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
+	(*UnusedCatalog)(nil),       // 3: outstep.v1.UnusedCatalog
+	(*Server)(nil),              // 4: outstep.v1.Server
+	(*ShardPlacement)(nil),      // 5: outstep.v1.ShardPlacement
+	(*MembershipChange)(nil),    // 6: outstep.v1.MembershipChange
+	(*RecoveryRequest)(nil),     // 7: outstep.v1.RecoveryRequest
+	(*RecoveryResponse)(nil),    // 8: outstep.v1.RecoveryResponse
+	(*ClusterHealth)(nil),       // 9: outstep.v1.ClusterHealth
+	(*ServerHealth)(nil),        // 10: outstep.v1.ServerHealth
+	(*ServerReport)(nil),        // 11: outstep.v1.ServerReport
+	nil,                         // 12: outstep.v1.ServerReport.ReplicaBytesEntry
+	nil,                         // 13: outstep.v1.ServerReport.CorruptShardsEntry
+	nil,                         // 14: outstep.v1.ServerReport.WaitReasonsEntry
+	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
 }
 var file_outstep_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: outstep.v1.ClusterMap.initial_layout:type_name -> outstep.v1.ClusterLayout
-	3,  // 1: outstep.v1.ClusterMap.servers:type_name -> outstep.v1.Server
-	4,  // 2: outstep.v1.ClusterMap.shards:type_name -> outstep.v1.ShardPlacement
+	4,  // 1: outstep.v1.ClusterMap.servers:type_name -> outstep.v1.Server
+	5,  // 2: outstep.v1.ClusterMap.shards:type_name -> outstep.v1.ShardPlacement
 	0,  // 3: outstep.v1.Server.state:type_name -> outstep.v1.ServerState
-	3,  // 4: outstep.v1.MembershipChange.added_servers:type_name -> outstep.v1.Server
+	4,  // 4: outstep.v1.MembershipChange.added_servers:type_name -> outstep.v1.Server
 	2,  // 5: outstep.v1.ClusterHealth.map:type_name -> outstep.v1.ClusterMap
-	9,  // 6: outstep.v1.ClusterHealth.servers:type_name -> outstep.v1.ServerHealth
-	14, // 7: outstep.v1.ClusterHealth.heal_delay:type_name -> google.protobuf.Duration
-	14, // 8: outstep.v1.ServerHealth.downtime:type_name -> google.protobuf.Duration
-	10, // 9: outstep.v1.ServerHealth.report:type_name -> outstep.v1.ServerReport
-	11, // 10: outstep.v1.ServerReport.replica_bytes:type_name -> outstep.v1.ServerReport.ReplicaBytesEntry
-	12, // 11: outstep.v1.ServerReport.corrupt_shards:type_name -> outstep.v1.ServerReport.CorruptShardsEntry
-	13, // 12: outstep.v1.ServerReport.wait_reasons:type_name -> outstep.v1.ServerReport.WaitReasonsEntry
+	10, // 6: outstep.v1.ClusterHealth.servers:type_name -> outstep.v1.ServerHealth
+	15, // 7: outstep.v1.ClusterHealth.heal_delay:type_name -> google.protobuf.Duration
+	15, // 8: outstep.v1.ServerHealth.downtime:type_name -> google.protobuf.Duration
+	11, // 9: outstep.v1.ServerHealth.report:type_name -> outstep.v1.ServerReport
+	12, // 10: outstep.v1.ServerReport.replica_bytes:type_name -> outstep.v1.ServerReport.ReplicaBytesEntry
+	13, // 11: outstep.v1.ServerReport.corrupt_shards:type_name -> outstep.v1.ServerReport.CorruptShardsEntry
+	14, // 12: outstep.v1.ServerReport.wait_reasons:type_name -> outstep.v1.ServerReport.WaitReasonsEntry
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -1022,14 +1061,14 @@ func file_outstep_v1_cluster_proto_init() {
 	if File_outstep_v1_cluster_proto != nil {
 		return
 	}
-	file_outstep_v1_cluster_proto_msgTypes[4].OneofWrappers = []any{}
+	file_outstep_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_cluster_proto_rawDesc), len(file_outstep_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

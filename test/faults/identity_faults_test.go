@@ -47,10 +47,9 @@ func buildFounderFault(name string, serverCount int, resolve func(h *harness, fo
 }
 
 // createSecondCluster starts stopped servers on empty disks, which no other server reaches, and workers only too late.
-// Nothing can tell them yet that they are wrong, so the readers name their cluster, as commands do.
 func createSecondCluster(h *harness, founders []*cluster.Process) {
 	clusterID := fetchClusterID(h.Servers[len(founders)])
-	h.observer.SetClusterID(clusterID)
+	sendRunUID(h)
 	require.NoError(h.t, os.WriteFile(filepath.Join(h.directory, "hold-evidence"), nil, 0o600))
 	startEmptyAndCutOff(h, founders)
 	for _, founder := range founders {
@@ -60,6 +59,19 @@ func createSecondCluster(h *harness, founders []*cluster.Process) {
 	sleepThroughTimeouts()
 	h.requireProgress()
 	h.controlRun("status") // A new command, whose first addresses are those of the second cluster.
+}
+
+func sendRunUID(h *harness) {
+	var status struct {
+		UID string `json:"uid"`
+	}
+	h.WaitUntil("a server names the run's uid", func() bool {
+		return slices.ContainsFunc(h.Servers, func(server *cluster.Process) bool {
+			_, body := server.FetchPath("/v1/runs/" + runID)
+			return history.DecodeJSON(body, &status) == nil && status.UID != ""
+		})
+	})
+	h.observer.SetRunUID(status.UID)
 }
 
 func startEmptyAndCutOff(h *harness, founders []*cluster.Process) {
@@ -82,7 +94,7 @@ func fetchClusterID(server *cluster.Process) string {
 	return list.ClusterID
 }
 
-// reconnectClusters requires that the second cluster stops answering, also for readers that name no cluster.
+// reconnectClusters requires that the second cluster stops answering.
 func reconnectClusters(h *harness, founders []*cluster.Process) {
 	secondID := fetchClusterID(founders[0])
 	h.HealNetwork()
@@ -92,7 +104,6 @@ func reconnectClusters(h *harness, founders []*cluster.Process) {
 			return fetchClusterID(founder) == secondID
 		})
 	})
-	h.observer.SetClusterID("")
 }
 
 // rejoinOlderCluster also starts a worker, which is given only the addresses of the second cluster.
@@ -108,7 +119,11 @@ func rejoinOlderCluster(h *harness, founders []*cluster.Process) {
 	killServers(h, h.Servers[3])
 }
 
+// keepNewerRun tests the remedy for a known bug: a second cluster with a run denies the original's. So the readers name
+// their cluster while that one serves.
 func keepNewerRun(h *harness, founders []*cluster.Process) {
+	h.observer.SetClusterID(fetchClusterID(h.Servers[3]))
+	h.requireProgress() // Earlier requests end meanwhile.
 	scenarioPath := filepath.Join(h.directory, "newer.yaml")
 	require.NoError(h.t, os.WriteFile(scenarioPath, stubScenario, 0o600))
 	output, err := exec.Command(h.binary.getPath(h.t), "submit", scenarioPath, "--run-id", "newer",
@@ -116,6 +131,7 @@ func keepNewerRun(h *harness, founders []*cluster.Process) {
 	require.NoError(h.t, err, "%s", output)
 
 	reconnectClusters(h, founders)
+	h.observer.SetClusterID("")
 	time.Sleep(4 * time.Second) // Without a run, the servers would have left by now.
 	for _, founder := range founders {
 		statusCode, body := founder.FetchPath("/v1/runs/newer")
@@ -160,7 +176,7 @@ func emptyRetiredServers(h *harness) {
 func startLeftoverServer(h *harness) {
 	servers := h.Servers[:h.serverCount]
 	h.allowOneDuplicatePerAgent()
-	h.observer.SetClusterID(fetchClusterID(servers[0]))
+	sendRunUID(h)
 	createLeftoverServer := func() {
 		cluster.Kill(servers...)
 		for _, server := range servers {
@@ -183,7 +199,6 @@ func startLeftoverServer(h *harness) {
 		}
 	}
 	h.recordOutageUntilProgress(func() { pauseDuring(createLeftoverServer, h.Workers...) })
-	h.observer.SetClusterID("")
 
 	leftover := h.Servers[h.serverCount]
 	leftover.Start()

@@ -55,7 +55,7 @@ var membershipBugs = []caseBug{
 		"emptied_retired_servers", oneOnThree, stallPattern,
 	},
 	{
-		plantBug("rejoin_with_a_run", replaceCode("storage/store", "presence.go", "iterator.First()", "false")),
+		plantBug("rejoin_with_a_run", replaceCode("storage/store", "presence.go", "= iterator.First()", "= false")),
 		"emptied_founders_with_a_run", oneOnThree, "left a cluster with a run",
 	},
 	{

@@ -27,29 +27,30 @@ var putBackCases = []targetedFault{
 // founds with the old disks lacks saved steps. The history declares no rollback, so every one of them must return.
 func buildPutBackFault(name string, putBack func(*cluster.Process), startOrder ...int) fault {
 	return fault{name, func(h *harness) {
-		backUpStoppedCluster(h)
+		keptStep := backUpStoppedCluster(h)
 		h.Servers[1].Terminate()
 		h.requireProgress()
-		h.observer.SetClusterID("1") // Reads are refused while saved steps are missing.
-		for _, server := range h.GetActiveServers(h.Servers[1]) {
-			server.Terminate()
-		}
-		for _, server := range h.Servers[2:] {
-			server.SwapDisk()
-		}
-		startProcesses(h.Servers...)
-		h.WaitUntilReady()
-		require.ErrorContains(h.t, h.observer.RunCommand(h.t.Context(), "wait", runID), rewindAdvice)
-
-		cluster.Kill(h.Servers...)
-		for _, server := range h.Servers[2:] {
-			putBack(server)
-		}
-		h.observer.SetClusterID("")
-		for _, id := range startOrder {
-			h.Servers[id-1].Start()
-			time.Sleep(3 * time.Second)
-		}
+		h.recorder.RecordUndoneRollback(keptStep, func() {
+			for _, server := range h.GetActiveServers(h.Servers[1]) {
+				server.Terminate()
+			}
+			for _, server := range h.Servers[2:] {
+				server.SwapDisk()
+			}
+			startProcesses(h.Servers...)
+			h.WaitUntilReady()
+			require.ErrorContains(h.t, h.observer.RunCommand(h.t.Context(), "wait", runID), rewindAdvice)
+			cluster.Kill(h.Servers...)
+		})
+		h.recorder.RecordOutage(func() { // The run is paused, or a shard has no majority.
+			for _, server := range h.Servers[2:] {
+				putBack(server)
+			}
+			for _, id := range startOrder {
+				h.Servers[id-1].Start()
+				time.Sleep(3 * time.Second)
+			}
+		})
 		h.WaitUntilReady()
 		h.controlRun("resume")
 	}, options{}}

@@ -46,7 +46,8 @@ func TestOneRevertedDiskLosesNoSavedStep(t *testing.T) {
 	require.Contains(knownbug.ExpectFailure(t), validStatusCodes, pollStatusCode(lagging, "/v1/runs/town/snapshots/5"))
 }
 
-func TestEmptiedFoundersDoNotDenyASavedRecord(t *testing.T) {
+// startSecondCluster leaves only the emptied founders of a cluster that has served run "town".
+func startSecondCluster(t *testing.T) *testCluster {
 	longtest.SkipIfShort(t)
 	c := startServers(t, cluster.Config{})
 	founders := slices.Clone(c.Servers)
@@ -66,7 +67,28 @@ func TestEmptiedFoundersDoNotDenyASavedRecord(t *testing.T) {
 		founder.EraseDisk()
 		founder.Start()
 	}
-	statusCode := pollStatusCode(founders[0], "/v1/runs/town/snapshots/0")
+	c.WaitUntil("the founders have created a second cluster", founders[0].IsReady)
+	return c
+}
+
+func TestEmptiedFoundersDoNotDenyASavedRecord(t *testing.T) {
+	c := startSecondCluster(t)
+	for _, path := range []string{"/snapshots/0", "/agents/a0/steps/0", "?uid=0123456789abcdef"} {
+		var statusCode int
+		c.WaitUntil("the run is looked up", func() bool {
+			var body []byte
+			statusCode, body = c.Servers[0].FetchPath("/v1/runs/town" + path)
+			return statusCode == http.StatusNotFound || strings.Contains(string(body), "never held a run")
+		})
+		require.Equal(t, http.StatusServiceUnavailable, statusCode, path)
+	}
+	require.Equal(t, http.StatusNotFound, pollStatusCode(c.Servers[0], "/v1/runs/other"))
+}
+
+func TestEmptiedFoundersWithANewRunDoNotDenyASavedRecord(t *testing.T) {
+	c := startSecondCluster(t)
+	c.submitRun("other", buildScenario(buildAgents(1, nil), 1, object{"kind": "http", "url": cluster.ModelURL}))
+	statusCode := pollStatusCode(c.Servers[0], "/v1/runs/town/snapshots/0")
 	require.Contains(knownbug.ExpectFailure(t), validStatusCodes, statusCode)
 }
 

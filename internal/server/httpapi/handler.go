@@ -77,7 +77,7 @@ func NewHandler(config Config) http.Handler {
 		{"PUT", "/v1/runs/{run}/backup", handler.serveRestore},
 		{"POST", "/v1/runs/{run}/reruns/reserve", handler.bindRun(handler.serveRerunReservation)},
 		{"POST", "/v1/runs/{run}/reruns/settle", handler.bindRun(handler.serveRerunSettlement)},
-		{"GET", "/v1/runs/{run}", handler.bindRun(handler.serveStatus)},
+		{"GET", "/v1/runs/{run}", handler.bindRunLookup(handler.serveStatus, false)},
 		{"PUT", "/v1/runs/{run}", handler.serveSubmission},
 		{"POST", "/v1/runs/{run}/rewind", handler.bindControl(handler.serveRewind)},
 		{"GET", "/v1/runs/{run}/control-version", handler.serveControlVersion},

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -29,23 +30,43 @@ var runActions = map[string]pb.RunAction{
 
 type serveRunFunc func(http.ResponseWriter, *http.Request, *pb.Run) error
 
-// bindRun resolves the path value "run" and the optional query parameter "uid".
+// bindRun resolves the path value "run" and the optional query parameter "uid", for a route that reads a run's content.
 func (handler *handler) bindRun(serve serveRunFunc) serveFunc {
+	return handler.bindRunLookup(serve, true)
+}
+
+// bindRunLookup is bindRun. Without readsContent, a client may use the route to ask whether its run exists yet.
+func (handler *handler) bindRunLookup(serve serveRunFunc, readsContent bool) serveFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		name := request.PathValue("run")
 		if err := settings.ValidateRunName(name); err != nil {
 			return newError(api.CodeNotFound, "no such run: %v", err)
 		}
 		run, err := handler.findRun(request, name)
+		uid := request.URL.Query().Get("uid")
+		if (readsContent || uid != "") && mayBeSecondCluster(request, err) {
+			return newError(api.CodeUnavailable, "this cluster has never held a run; if run %q was submitted, "+
+				"these servers have restarted on empty disks, and wait for the other servers of its cluster", name)
+		}
 		if err != nil {
 			return err
 		}
-		if uid := request.URL.Query().Get("uid"); uid != "" && uid != getUID(run).String() {
+		if uid != "" && uid != getUID(run).String() {
 			return newError(api.CodeNotFound,
 				"run %q with uid %.20q was deleted; the id now belongs to another submission", name, uid)
 		}
 		return serve(writer, request, run)
 	}
+}
+
+// mayBeSecondCluster reports whether a lookup has failed in a cluster that cannot rule out that its servers were
+// emptied and still belong to the run's. A submission or the ClusterKey header shows that a client means this one.
+func mayBeSecondCluster(request *http.Request, lookupErr error) bool {
+	return request.Header.Get(transport.ClusterKey) == "" &&
+		slices.ContainsFunc(status.Convert(lookupErr).Details(), func(detail any) bool {
+			_, isUnused := detail.(*pb.UnusedCatalog)
+			return isUnused
+		})
 }
 
 func getUID(run *pb.Run) world.RunUID { return world.RunUID(run.GetUid()) }

@@ -1,6 +1,10 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 // MayHaveRuns returns false only if the store is readable and has no run, not even a staged one.
 func (store *Store) MayHaveRuns() bool {
@@ -15,4 +19,17 @@ func (store *Store) MayHaveRuns() bool {
 		})
 	})
 	return hasRun || err != nil
+}
+
+// HasUsedCatalog reports whether the catalog has or has ever had an entry.
+func (store *Store) HasUsedCatalog() (isUsed bool, err error) {
+	err = store.useDatabase(func(database *pebble.DB) error {
+		findKey := func(iterator *pebble.Iterator) error {
+			isUsed = isUsed || iterator.First()
+			return nil
+		}
+		return errors.Join(useIterator(database, makePrefixRange(prefixCatalog), findKey),
+			useIterator(database, makePrefixRange(prefixDropped), findKey))
+	})
+	return isUsed, err
 }

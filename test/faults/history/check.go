@@ -58,6 +58,7 @@ func Check(history History, limits Limits) *Report {
 	}}
 	checkBeforeRollback(history, limits, checker.Report)
 	history.dropRolledBackObservations()
+	history.dropUndoneLosses()
 	if history.IsUnreadable {
 		checker.addViolation(Durability, "steps that were reported as saved cannot be exported from any server")
 	}

@@ -117,6 +117,12 @@ type Rollback struct {
 	KeptStep int
 }
 
+// UndoneRollback declares that the steps above KeptStep were missing during Interval, and must all return.
+type UndoneRollback struct {
+	Interval
+	KeptStep int
+}
+
 // Upgrade declares that the first release ran until Time. It used other idempotency keys, and counted a call only
 // once the call had ended. The zero value declares no upgrade.
 type Upgrade struct {
@@ -171,6 +177,7 @@ type History struct {
 	QuiescentStatuses []Status
 	Budgets           []Budget // ordered by Start
 	Rollback          Rollback
+	UndoneRollback    UndoneRollback
 	Upgrade           Upgrade
 	WorkerLosses      []WorkerLoss
 	// FirstRollbackTime precedes Rollback.Time if there were several. No response before it may show a loss.

@@ -42,3 +42,14 @@ func checkBeforeRollback(history History, limits Limits, report *Report) {
 		checker.checkProgress(limits)
 	}
 }
+
+// dropUndoneLosses removes the statuses, and the denials of missing steps, that overlap the UndoneRollback.
+func (history *History) dropUndoneLosses() {
+	undone := history.UndoneRollback
+	overlaps := func(start, end Time) bool { return undone.Start < end && start < undone.End }
+	history.Reads = slices.DeleteFunc(slices.Clone(history.Reads), func(read Read) bool {
+		return read.isDenied() && read.Step > undone.KeptStep && overlaps(read.Start, read.End)
+	})
+	history.Statuses = slices.DeleteFunc(slices.Clone(history.Statuses),
+		func(status Status) bool { return overlaps(status.Start, status.End) })
+}
