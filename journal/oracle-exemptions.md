@@ -72,3 +72,24 @@ before an extension, and refused a span that crossed its former last step. The p
 proposal until its feed shows the rollback, so nothing is wrong. The refusal is now permitted for a generation that the shard lost in a rollback
 of its own. The shard would ignore such a batch anyway. At first that permitted any validation error in the same command. It now covers only this
 error, batch by batch, and only for a span that a requested extension covers. `TestOnlyASpanPastALostExtensionMayBeRefused` shows that.
+
+## Forgotten maps, staging runs and submissions
+
+| Gap | Now |
+| --- | --- |
+| No disk was replaced while that would leave half of a placement with an outdated map. | Removed, since a founding waits for every possible holder. |
+| Any staging run could remain if another shard had opened it. | Only if the run was once visible, which requires a rollback of the catalog. |
+| Carried messages were staged in one command with the records. | They follow in their own. Each replica is checked after each apply, and a random fault submits beside a lagging replica. |
+| The planted bug "cut without paths" was dropped. | Restored. About 1 in 1,000 seeds with two agents caught it, so `TestRollbackOfOnlyAnArrivalIsRefused` scripts the path. |
+| The restart for the first follower met no fault. | Its test aims every fault at that restart. |
+| The planted "prediction above lookahead" had lost its bound by `MaxSkew`. | Unchanged. The dispatcher's `MaxSkew` is the skew limit, so with that bound it planted no bug. |
+
+## What is not checked after a rollback
+
+- **The bill of a task from before a rollback of shard 0.** The restored ledger never reserved it. That a restore forgets spending is a known issue.
+- **A task of a generation that was opened before one shard's rollback.** Until a feed shows the rollback, the coordinator receives
+  what it would without one. The first record of the next generation has every saved step checked, and so does the run's end.
+- **The repetition of a call that the coordinator canceled after a rollback.** Its input may be lost, and the guarantees list that case.
+  The oracle does not check that the input really was lost.
+
+The recovery timeout grows only with saved calls, so a stall or a repeated call gains no time.

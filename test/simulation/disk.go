@@ -18,8 +18,6 @@ type disk struct {
 	shards []*vfs.MemFS
 	// record is the immutable content of the NODE file, or nil.
 	record *pb.NodeRecord
-	// forgottenMap is the latest map at the time at which this disk replaced another.
-	forgottenMap *pb.ClusterMap
 	// rolledBackRaftIDs is nil, or has the Raft id of each shard's log after rollBackAmongFaults.
 	rolledBackRaftIDs []uint64
 }
@@ -30,7 +28,7 @@ func (s *Simulation) newDisk() disk {
 
 // copySynced returns the disk as it would be after a power loss.
 func (d disk) copySynced() disk {
-	copied := disk{record: d.record, forgottenMap: d.forgottenMap, rolledBackRaftIDs: d.rolledBackRaftIDs}
+	copied := disk{record: d.record, rolledBackRaftIDs: d.rolledBackRaftIDs}
 	for _, fs := range d.shards {
 		copied.shards = append(copied.shards, copySyncedFiles(fs))
 	}

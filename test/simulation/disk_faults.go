@@ -9,7 +9,6 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
-	"outstep/internal/storage/placement"
 	"outstep/internal/storage/raftlog"
 )
 
@@ -28,7 +27,7 @@ func (s *Simulation) areOthersIntact(target *server) bool {
 
 func (s *Simulation) mayReplaceDisk(target *server) bool {
 	if s.hasMembershipChanges {
-		return s.mayForgetMap(target) && s.haveIntactVoters(hasQuorum, target)
+		return s.haveIntactVoters(hasQuorum, target)
 	}
 	return s.areOthersIntact(target)
 }
@@ -43,21 +42,7 @@ func (s *Simulation) replaceDisk(target *server, images []disk) bool {
 }
 
 func (s *Simulation) installDisk(target *server, image disk) {
-	latestMap := s.findLatestMap()
 	target.disk = image.copySynced()
-	target.disk.forgottenMap = latestMap
-}
-
-// mayForgetMap keeps the servers that have lost the cluster map a minority of any placement. If all servers of an old
-// placement return to it, nothing tells that from a restore of the cluster.
-func (s *Simulation) mayForgetMap(target *server) bool {
-	count := 1
-	for _, server := range s.listOtherServers(target) {
-		if placement.CompareMaps(server.disk.record.GetMap(), server.disk.forgottenMap) < 0 {
-			count++
-		}
-	}
-	return 2*count < s.minReplicaCount
 }
 
 func (s *Simulation) wipeOne(target *server) bool {

@@ -275,10 +275,11 @@ func (run *shardRun) countSavedSteps() (count int64) {
 
 // countForgottenRuns counts the runs that a rolled-back shard 0 lists as staging although another shard has opened
 // them. That shard may have the only copy of saved steps, so the coordinator must not drop them.
-func (h history) countForgottenRuns() (count int) {
-	for uid, entry := range h[0].catalog {
+func (s *Simulation) countForgottenRuns() (count int) {
+	for uid, entry := range s.history[0].catalog {
 		hasOpened := func(shard *shardHistory) bool { return shard.runs[uid] != nil && shard.runs[uid].generation != 0 }
-		if entry.GetState() == pb.RunState_RUN_STATE_STAGING && slices.ContainsFunc(h[1:], hasOpened) {
+		if entry.GetState() == pb.RunState_RUN_STATE_STAGING && s.getTown(uid).wasVisible &&
+			slices.ContainsFunc(s.history[1:], hasOpened) {
 			count++
 		}
 	}

@@ -31,6 +31,8 @@ type modelSettings struct {
 	hasLargePrivate   bool
 	// responses is nil before firstIdleSeed. Its key is the output, which is unique.
 	responses map[string]response
+	// scriptedPaths makes the response at each of its steps declare a period with that path, which never wakes.
+	scriptedPaths map[world.AgentStep][]world.Position
 }
 
 var failureOutcomes = []pb.Outcome{pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED, pb.Outcome_OUTCOME_INVALID}

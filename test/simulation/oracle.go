@@ -128,6 +128,9 @@ func (s *Simulation) getLockstepConfig(t *town) lockstep.Config {
 func (s *Simulation) checkCatalogEntry(entry *pb.Run) {
 	s.checkCallCount(entry, entry.CountCalls(nil))
 	s.checkClocksAtPauseStep(entry)
+	if entry.IsVisible() {
+		s.getTown(world.RunUID(entry.Uid)).wasVisible = true
+	}
 	isEnded := entry.State == pb.RunState_RUN_STATE_CANCELED || entry.State == pb.RunState_RUN_STATE_DELETING
 	if isEnded && !s.getTown(world.RunUID(entry.Uid)).requestedStates[entry.State] {
 		fail("false deletion: nobody requested state %v for run %d", entry.State, entry.Uid)

@@ -163,6 +163,14 @@ var plantedRemoteBugs = []plantedBug{
 		"remote follows: cut without follows", "schedule/scoreboard/cut.go",
 		"tile.findFollowedLaggard(candidate)", "noAgent", "continued from an inconsistent cut",
 	},
+	{
+		"remote travel: cut without paths", "schedule/scoreboard/cut.go",
+		"for board.hasDueTravelers() &&", "for false &&", "continued from an inconsistent cut",
+	},
+	{
+		"remote: messages of a partly staged fork", "server/shardserver/messages.go",
+		"return store.ErrNotSaved", "return nil", "missing messages",
+	},
 
 	{
 		"remote: changed params of a sent step", "schedule/coordinator/paramchanges.go",

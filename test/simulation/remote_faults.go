@@ -19,6 +19,7 @@ var loadFaults = []fault{
 	arrivalRollback,
 	{"failover", (*Simulation).crashCoordinator},
 	{"change of params after a failover", (*Simulation).changeParamsAfterFailover},
+	{"submission with a lagging replica", (*Simulation).submitWithLaggingReplica},
 }
 
 // injectRemoteFaults precedes the faults of the base kind.

@@ -208,6 +208,7 @@ func (r *replica) applyEntries(committed []*raftpb.Entry) {
 	if r.machine.GetAppliedIndex() == history.getAppliedIndex() {
 		r.checkProgress()
 	}
+	r.checkCarriedMessages()
 	r.whenRunning(func() { r.machine.updateFeeds() })
 }
 

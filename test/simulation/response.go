@@ -44,13 +44,16 @@ func (s *Simulation) extendResponse(t *task, record *world.Record) {
 		drawn.private = s.drawEdit(t.request.Agent.Private)
 		t.encodePrivate(record, drawn.private)
 	}
-	if s.drawBool(s.idleRate) {
+	if s.scriptedPaths[record.AgentStep] != nil || s.drawBool(s.idleRate) {
 		drawn.period = s.drawIdlePeriod(record, t.Description.Spec.GetRules())
 	}
 	s.responses[string(record.Output)] = drawn
 }
 
 func (s *Simulation) drawIdlePeriod(record *world.Record, rules world.Rules) *idlePeriod {
+	if path := s.scriptedPaths[record.AgentStep]; path != nil {
+		return declarePath(record, path)
+	}
 	length := 1 + s.random.IntN(drawElement(s, []int{2, 8, 8, 8, 8, 8, 40}))
 	if s.drawBool(s.longestPeriodRate) {
 		length = int(world.MaxIdleSteps - record.Idle.ElapsedStepCount)
@@ -91,4 +94,16 @@ func (s *Simulation) drawText(maxBytes int) (text []byte) {
 		text = fmt.Appendf(text, "%016x", s.random.Uint64())
 	}
 	return text
+}
+
+func declarePath(record *world.Record, path []world.Position) *idlePeriod {
+	period := &idlePeriod{
+		sourceStep: record.Step, lastStep: record.Step + world.Step(len(path)), wake: world.WakeNever, path: path,
+	}
+	record.Idle = period.encode()
+	position := record.Position
+	for _, next := range path {
+		record.Idle.Path, position = record.Idle.Path.AppendMove(position, next), next
+	}
+	return period
 }

@@ -117,8 +117,7 @@ func (s *Simulation) rollBackCluster(source *snapshot, isCopy bool) {
 	s.servers, s.plan = source.servers, source.plan
 	s.crashAll(nil)
 	for _, server := range s.servers {
-		image := source.disks[server.id]
-		server.disk.record, server.disk.forgottenMap = image.record, image.forgottenMap
+		server.disk.record = source.disks[server.id].record
 	}
 	for shard := range s.shardCount {
 		s.restoreShard(source, shard, isCopy)

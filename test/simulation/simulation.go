@@ -253,7 +253,7 @@ func (s *Simulation) findUnfinishedWork() string {
 		return "a request has no reply"
 	case !s.areRunsComplete():
 		return "a run is not complete"
-	case len(s.history[0].catalog)-s.history.countForgottenRuns() > len(s.operators):
+	case len(s.history[0].catalog)-s.countForgottenRuns() > len(s.operators):
 		return "a staged or deleted run remains"
 	case slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isDraining }):
 		return "a worker is still draining"

@@ -107,7 +107,7 @@ func TestSeedsWithRemoteEffects(t *testing.T) {
 		string(messageWake), string(arrivalWake), string(publicWake), string(selectionWake), deliveryEvent,
 		lateDeliveryEvent, backlogEvent, inboxReadEvent, fastMoveEvent, followedEvent, pendingTravelEvent,
 		paramChangeEvent, refusedParamChangeEvent, releaseEvent, idleSaveEvent,
-		carriedMessageEvent, "reached pause step", "fault after " + string(configurationApplied),
+		carriedMessageEvent, partialStagingEvent, "reached pause step", "fault after " + string(configurationApplied),
 	}
 	runSeeds(t, firstRemoteSeed+*firstSeed, *remoteSeedCount, slices.Concat(faults, loadFaults),
 		slices.Concat(commonEvents, events))

@@ -31,6 +31,8 @@ type town struct {
 	submittedStepCount, acknowledgedStepCount int32
 	// isAtPauseStep lasts from a pause at a step until the next change of state, even if that step is raised.
 	isAtPauseStep bool
+	// wasVisible outlasts a rollback of the catalog.
+	wasVisible bool
 }
 
 func (s *Simulation) getTown(uid world.RunUID) *town {
@@ -84,14 +86,18 @@ func (t *town) buildStagingCommands(shard, shardCount int) []*pb.Command {
 		RunUid: uint64(t.uid), AgentCount: t.spec.AgentCount, FirstStep: t.spec.FirstStep, LastStep: t.spec.Steps,
 	}
 	stage := &pb.StageAgents{Batch: &pb.RecordBatch{RunUid: uint64(t.uid)}}
-	stage.CarriedMessages = t.listCarriedMessages(shard, shardCount)
 	if shard == 0 {
 		stage.Ids = t.ids
 	}
 	for agent := shard; agent < len(t.ids); agent += shardCount {
 		stage.Batch.Records = world.AppendRecord(stage.Batch.Records, &t.initialRecords[agent])
 	}
-	return []*pb.Command{
+	commands := []*pb.Command{
 		{Kind: &pb.Command_CreateRun{CreateRun: create}}, {Kind: &pb.Command_StageAgents{StageAgents: stage}},
 	}
+	if messages := t.listCarriedMessages(shard, shardCount); len(messages) > 0 {
+		carried := &pb.StageAgents{Batch: &pb.RecordBatch{RunUid: uint64(t.uid)}, CarriedMessages: messages}
+		commands = append(commands, &pb.Command{Kind: &pb.Command_StageAgents{StageAgents: carried}})
+	}
+	return commands
 }

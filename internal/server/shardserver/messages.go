@@ -11,7 +11,7 @@ import (
 func (server *server) ReadMessages(
 	ctx context.Context, request *pb.ReadMessagesRequest,
 ) (messages *pb.MessageList, err error) {
-	err = server.readAfterCheck(ctx, request.GetRun(), checkMessagesStaged, func(local *store.Store) error {
+	err = server.readAfterCheck(ctx, request.GetRun(), CheckMessagesStaged, func(local *store.Store) error {
 		if err := server.valueReads.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -22,9 +22,9 @@ func (server *server) ReadMessages(
 	return messages, err
 }
 
-// checkMessagesStaged fails unless the replica is known to have every carried message of the run. They are staged in
+// CheckMessagesStaged fails unless the replica is known to have every carried message of the run. They are staged in
 // any order with the initial records, but before the run is first opened and before any later record.
-func checkMessagesStaged(local *store.Store, run *pb.ShardRun) error {
+func CheckMessagesStaged(local *store.Store, run *pb.ShardRun) error {
 	progress, err := local.GetProgress(getUID(run))
 	if err != nil {
 		return err
