@@ -300,8 +300,10 @@ type Server struct {
 	State ServerState `protobuf:"varint,4,opt,name=state,proto3,enum=outstep.v1.ServerState" json:"state,omitempty"`
 	// The server's own entry in its --peers. A change to it replaces address.
 	ReportedAddress string `protobuf:"bytes,5,opt,name=reported_address,json=reportedAddress,proto3" json:"reported_address,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It was removed by a recovery on servers at new addresses, which may be copies of servers that still run with it.
+	MayServeOriginal bool `protobuf:"varint,6,opt,name=may_serve_original,json=mayServeOriginal,proto3" json:"may_serve_original,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
@@ -367,6 +369,13 @@ func (x *Server) GetReportedAddress() string {
 		return x.ReportedAddress
 	}
 	return ""
+}
+
+func (x *Server) GetMayServeOriginal() bool {
+	if x != nil {
+		return x.MayServeOriginal
+	}
+	return false
 }
 
 type ShardPlacement struct {
@@ -937,13 +946,14 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\aservers\x18\a \x03(\v2\x12.outstep.v1.ServerR\aservers\x122\n" +
 	"\x06shards\x18\b \x03(\v2\x1a.outstep.v1.ShardPlacementR\x06shards\x12#\n" +
 	"\rrequest_count\x18\t \x01(\x04R\frequestCount\"\x0f\n" +
-	"\rUnusedCatalog\"\xa0\x01\n" +
+	"\rUnusedCatalog\"\xce\x01\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12-\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.outstep.v1.ServerStateR\x05state\x12)\n" +
-	"\x10reported_address\x18\x05 \x01(\tR\x0freportedAddress\"\x99\x01\n" +
+	"\x10reported_address\x18\x05 \x01(\tR\x0freportedAddress\x12,\n" +
+	"\x12may_serve_original\x18\x06 \x01(\bR\x10mayServeOriginal\"\x99\x01\n" +
 	"\x0eShardPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12*\n" +
 	"\x11previous_node_ids\x18\x02 \x03(\x04R\x0fpreviousNodeIds\x12\x18\n" +

@@ -122,6 +122,8 @@ type Core struct {
 	supersession supersession
 	evidence     workerEvidence
 
+	relocatedRecovery relocatedRecovery
+
 	// reports has the valid report of each peer, and this server's own as of the last Update.
 	reports map[uint64]*pb.NodeReport
 	uptime  time.Duration
@@ -185,6 +187,7 @@ func (c *Core) Update(input Input) *State {
 	state.RemovedAddresses = c.listRemovedAddresses()
 	state.EarlierServerIDs = c.listEarlierServerIDs()
 	c.updateSupersession(state, input.HoldsRun, elapsed)
+	c.applyRelocatedRecovery(state)
 	return state
 }
 

@@ -125,9 +125,12 @@ func (c *Core) wasFoundingRepeated(peerID uint64, peerMap *pb.ClusterMap) bool {
 
 // HandleRemovalNotice takes the report of a server in whose map this node id is removed.
 func (c *Core) HandleRemovalNotice(senderID uint64, report *pb.NodeReport) {
-	if c.isFromOtherCluster(report) {
+	switch {
+	case c.isFromOtherCluster(report):
 		c.recordOlderCluster(senderID, report)
-	} else if !c.isFromCopy(senderID, report) {
+	case findServer(report.GetMap(), c.config.NodeID).GetMayServeOriginal():
+		c.relocatedRecovery.clusterMap, c.relocatedRecovery.noticeUptime = report.Map, c.uptime
+	case !c.isFromCopy(senderID, report):
 		c.AdoptMap(report.GetMap())
 	}
 }
@@ -139,7 +142,11 @@ func (c *Core) listRemovedAddresses() map[uint64]string {
 		if !isRemoved(server) || server.ReportedAddress == "" {
 			continue
 		}
-		if address := c.chooseAddress(server); address != "" {
+		address := server.Address
+		if !server.MayServeOriginal {
+			address = c.chooseAddress(server)
+		}
+		if address != "" {
 			addresses[server.Id] = address
 		}
 	}
@@ -170,13 +177,17 @@ func (c *Core) updateSupersession(state *State, holdsRun bool, elapsed time.Dura
 	if older == nil || isServing {
 		return
 	}
-	state.Refusal = newSupersededError(older, holdsRun)
-	// A table without a cluster id or a leader makes the workers leave.
-	emptyRoutes := slices.Repeat([]*pb.ShardRoute{{}}, c.config.ShardCount)
-	state.Routing = &pb.Routing{NodeId: c.config.NodeID, Shards: emptyRoutes}
+	c.refuseRequests(state, newSupersededError(older, holdsRun))
 	if c.supersession.durationWithoutRun > rejoinDelay {
 		state.Err = ErrRejoin
 	}
+}
+
+func (c *Core) refuseRequests(state *State, refusal error) {
+	state.Refusal = refusal
+	// A table without a cluster id or a leader makes the workers leave.
+	emptyRoutes := slices.Repeat([]*pb.ShardRoute{{}}, c.config.ShardCount)
+	state.Routing = &pb.Routing{NodeId: c.config.NodeID, Shards: emptyRoutes}
 }
 
 // hasUnreachableMember reports whether a server, which may hold a run, is running in neither cluster.

@@ -31,12 +31,8 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 			next.Servers = slices.Insert(next.Servers, index, &pb.Server{Id: id, Address: c.config.Addresses[id]})
 		}
 		server := findServer(next, id)
-		server.State = pb.ServerState_SERVER_STATE_REMOVED
-		if c.mayBelongToOriginal(id) {
-			server.ReportedAddress = "" // It gets no removal notice.
-		} else if c.isRelocated() {
-			server.Address = c.config.Addresses[id] // Servers that are added later have no such entry in --peers.
-		}
+		server.State, server.MayServeOriginal = pb.ServerState_SERVER_STATE_REMOVED,
+			server.MayServeOriginal || c.isRelocated()
 	}
 	b := newBalancer(next)
 	for index, shard := range next.Shards {

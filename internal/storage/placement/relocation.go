@@ -1,6 +1,11 @@
 package placement
 
-import "outstep/internal/pb"
+import (
+	"fmt"
+	"time"
+
+	"outstep/internal/pb"
+)
 
 // Copies of a cluster's data directories have its id and its map. Their servers must not contact the original's, which
 // would take their reports and their recoveries for its own.
@@ -42,4 +47,33 @@ func (c *Core) chooseAddress(server *pb.Server) string {
 func (c *Core) isFromCopy(senderID uint64, report *pb.NodeReport) bool {
 	heard := c.getServerReport(senderID)
 	return heard != nil && heard.Address != report.GetServer().GetAddress()
+}
+
+// relocatedRecovery is a recovery at new addresses that has removed this server. If its survivors were moved, this
+// server has an old history. If they were copied, it must continue. Only hearing one of the originals tells these
+// apart, so until then it refuses requests, which destroys nothing.
+type relocatedRecovery struct {
+	// clusterMap is from the latest removal notice, or nil.
+	clusterMap   *pb.ClusterMap
+	noticeUptime time.Duration
+	isCopy       bool
+}
+
+// applyRelocatedRecovery completes state, which has not been published yet.
+func (c *Core) applyRelocatedRecovery(state *State) {
+	recovery := &c.relocatedRecovery
+	if recovery.clusterMap == nil || c.uptime-recovery.noticeUptime > olderClusterLifetime {
+		*recovery = relocatedRecovery{}
+		return
+	}
+	var addresses []string
+	for _, survivor := range listMembers(recovery.clusterMap) {
+		recovery.isCopy = recovery.isCopy || c.isUp(survivor.Id)
+		addresses = append(addresses, survivor.Address)
+	}
+	if !recovery.isCopy {
+		c.refuseRequests(state, fmt.Errorf("this server has stopped serving, because `cluster recover` on %v has "+
+			"removed it; switch it off, or if those servers are only a copy, stop them or start their originals",
+			addresses))
+	}
 }

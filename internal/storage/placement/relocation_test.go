@@ -4,14 +4,14 @@ import (
 	"maps"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
 )
 
-func TestACopyContactsNoServerOfTheOriginal(t *testing.T) {
+func TestARelocatedRecoveryStopsARemovedServerOnlyWithoutTheOriginals(t *testing.T) {
 	c := startCluster(t, 5, 1, 5)
+	original := c.nodes[3].core
 	addresses := map[uint64]string{1: "copy-1:7000", 2: "copy-2:7000"}
 	c.stopNodes(1, 2, 3, 4, 5)
 	c.nodes[1].config.Addresses, c.nodes[2].config.Addresses = addresses, addresses
@@ -26,8 +26,25 @@ func TestACopyContactsNoServerOfTheOriginal(t *testing.T) {
 	require.Equal(t, addresses[1], findServer(c.stored, 1).Address)
 	for id := range addresses {
 		require.Equal(t, addresses, c.nodes[id].state.Addresses)
-		require.Empty(t, c.nodes[id].state.RemovedAddresses)
+		require.Equal(t, listAddresses(3, 4, 5), c.nodes[id].state.RemovedAddresses)
 	}
+
+	c.startNodes(3)
+	for _, core := range []*Core{original, c.nodes[3].core} {
+		core.HandleRemovalNotice(1, c.nodes[1].state.Report)
+		state := core.Update(Input{})
+		require.NoError(t, state.Err)
+		require.Zero(t, state.Report.Map.RecoveryCount)
+		require.Equal(t, core == original, state.Refusal == nil)
+	}
+	original.ForgetReport(1)
+	original.ForgetReport(2)
+	original.ForgetReport(4)
+	original.ForgetReport(5)
+	require.NoError(t, original.Update(Input{}).Refusal)
+	c.stopNodes(1, 2)
+	c.advanceTime(olderClusterLifetime + UpdateInterval)
+	require.NoError(t, c.nodes[3].state.Refusal)
 }
 
 func TestAMovedServerContactsTheMembersThatItsPeersOmit(t *testing.T) {
@@ -38,7 +55,7 @@ func TestAMovedServerContactsTheMembersThatItsPeersOmit(t *testing.T) {
 	require.Contains(t, c.nodes[1].state.Addresses, uint64(4))
 }
 
-func TestARecoveredCopyKeepsNoAddressOfALostServerThatItsPeersName(t *testing.T) {
+func TestAServerThatWasAddedToACopyCannotRemoveOneOfTheOriginal(t *testing.T) {
 	c := startCluster(t, 3, 1, 3)
 	original := c.nodes[3].core
 	addresses := map[uint64]string{1: "copy-1:7000", 2: "copy-2:7000", 3: "copy-3:7000"}
@@ -50,9 +67,7 @@ func TestARecoveredCopyKeepsNoAddressOfALostServerThatItsPeersName(t *testing.T)
 	_, err := c.nodes[1].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{3}})
 	require.NoError(t, err)
 	c.advanceTime(UpdateInterval)
-	assert.Equal(t, addresses[3], findServer(c.nodes[1].core.GetMap(), 3).Address)
-
-	original.HandleRemovalNotice(1, c.nodes[1].state.Report)
+	original.HandleRemovalNotice(4, c.nodes[1].state.Report)
 	require.NoError(t, original.Update(Input{}).Err)
 }
 
