@@ -134,6 +134,7 @@ func runNode(ctx context.Context, config Config) error {
 		grpc.ChainStreamInterceptor(coordinatorService.TrackWorkerStream))...)
 	defer grpcServer.Stop()
 	host.Register(grpcServer)
+	router.RegisterTunnelService(grpcServer)
 	rpc.RegisterShardServiceServer(grpcServer, shardService)
 	rpc.RegisterCoordinatorServiceServer(grpcServer, sessionService{coordinatorService, router, sessions})
 	rpc.RegisterRegionServiceServer(grpcServer, &regionserver.Service{})

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -46,7 +45,7 @@ func TestRunAdvancesWhileTheMajoritiesOfTwoShardsArePartitioned(t *testing.T) {
 	hasAdvanced := pollUntil(10*time.Second, hasLastStep.Load)
 	c.HealNetwork()
 	c.runCommand("wait", "town")
-	require.True(knownbug.ExpectFailure(t), hasAdvanced, "step 5 was not called in 10 s of the partition")
+	require.True(t, hasAdvanced, "step 5 was not called in 10 s of the partition")
 }
 
 func TestRunAdvancesWhenTheCoordinatorReceivesOnlySmallPackets(t *testing.T) {

@@ -127,6 +127,7 @@ func startCluster(t testing.TB, nodeCount uint64) *testCluster {
 			func() transport.Identity { return transport.Identity{NodeID: id, ClusterID: node.getClusterID()} },
 			node.router.GetRelayOptions()...)
 		rpc.RegisterShardServiceServer(server, node)
+		node.router.RegisterTunnelService(server)
 		go func() { _ = server.Serve(listeners[id]) }()
 		t.Cleanup(server.Stop)
 	}

@@ -36,3 +36,5 @@ func (tables *watchedTables) buildEvidence() *pb.ClusterEvidence {
 		Commits: maps.Clone(tables.commits),
 	}
 }
+
+func buildNoEvidence() *pb.ClusterEvidence { return &pb.ClusterEvidence{} }

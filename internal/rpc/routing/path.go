@@ -70,8 +70,7 @@ func (router *Router) probeNode(ctx context.Context, nodeID uint64, server *serv
 func (router *Router) fetchTable(ctx context.Context, nodeID uint64, server *server) (*pb.Routing, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_, table, err := openTableStream(router.addTarget(ctx, nodeID), server, grpc.WaitForReady(true),
-		func() *pb.ClusterEvidence { return &pb.ClusterEvidence{} })
+	_, table, err := openTableStream(router.addTarget(ctx, nodeID), server, grpc.WaitForReady(true), buildNoEvidence)
 	return table, err
 }
 
@@ -108,7 +107,7 @@ func (router *Router) refreshPath(nodeID uint64) {
 func (router *Router) searchPaths(nodeID uint64) (relayed path, ok bool) {
 	ctx, cancel := context.WithTimeout(router.ctx, relayDelay+probeTimeout)
 	defer cancel()
-	servers := router.getServers()
+	servers := slices.Concat(router.getServers(), router.listTunnelServers())
 	direct := slices.DeleteFunc(slices.Clone(servers), func(server *server) bool {
 		id := server.nodeID.Load()
 		return id != nodeID && id != 0

@@ -92,9 +92,13 @@ func getRoute(table *pb.Routing, shard int) *pb.ShardRoute {
 // NewServerRouter returns the router of node selfID, which follows the changes of peers.
 // Close also closes their connections.
 func NewServerRouter(selfID uint64, peers *transport.Peers, getTable TableFunc) *Router {
-	router := &Router{selfID: selfID, routes: getTable}
+	routes := &tunneledRoutes{
+		TableFunc: getTable, peers: peers, tunnels: map[uint64]*tunnel{}, changed: make(chan struct{}),
+	}
+	router := &Router{selfID: selfID, routes: routes}
 	router.ctx, router.cancel = context.WithCancel(context.Background())
-	table, _ := getTable()
+	table, changed := getTable()
+	go routes.followOwnTable(router.ctx, changed)
 	peers.AddObserver(func() { router.adoptPeers(peers, len(table.GetShards())) })
 	return router
 }

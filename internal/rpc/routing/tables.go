@@ -80,6 +80,7 @@ func watchTables(router *Router, addresses []string, security transport.Security
 		}
 	}
 	tables.publishServers()
+	go tables.offerTunnels(router.ctx)
 	return tables, nil
 }
 
@@ -101,11 +102,16 @@ func (tables *watchedTables) findNewestRoute(shard int) (newest *pb.ShardRoute) 
 		if watch.table.GetClusterId() != tables.clusterID.Load() {
 			continue
 		}
-		if route := getRoute(watch.table, shard); route.GetLeader() != 0 && route.GetTerm() >= newest.GetTerm() {
-			newest = route
-		}
+		newest = chooseNewerRoute(newest, getRoute(watch.table, shard))
 	}
 	return newest
+}
+
+func chooseNewerRoute(known, candidate *pb.ShardRoute) *pb.ShardRoute {
+	if candidate.GetLeader() != 0 && candidate.GetTerm() >= known.GetTerm() {
+		return candidate
+	}
+	return known
 }
 
 // revalidate requests every table again. The stream of an unresponsive server looks like an idle one, and after a

@@ -40,6 +40,22 @@ var connectParameters = grpc.ConnectParams{
 
 // Dial validates address and security. It opens no socket. Each call names the cluster that getClusterID returns.
 func Dial(address string, security Security, protocol Protocol, getClusterID func() uint64) (*Connection, error) {
+	return newConnection(address, security, protocol, getClusterID, func(ctx context.Context) (net.Conn, error) {
+		socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		if err != nil || protocol != PeerProtocol {
+			return socket, err
+		}
+		prioritized := &readdelay.Socket{Conn: socket}
+		prioritized.Prioritize()
+		return prioritized, nil
+	})
+}
+
+type socketOpener func(context.Context) (net.Conn, error)
+
+func newConnection(
+	address string, security Security, protocol Protocol, getClusterID func() uint64, openSocket socketOpener,
+) (*Connection, error) {
 	tlsConfig, err := security.GetClientTLS(address)
 	if err != nil {
 		return nil, err
@@ -62,7 +78,7 @@ func Dial(address string, security Security, protocol Protocol, getClusterID fun
 		if security.RequireServerToken || protocol == PeerProtocol && security.Token != "" {
 			headers[requireTokenKey] = "true"
 		}
-		channel, err := newChannel(address, encryption, requestHeaders{headers, getClusterID})
+		channel, err := newChannel(address, encryption, requestHeaders{headers, getClusterID}, openSocket)
 		if err != nil {
 			connection.Close()
 			return nil, err
@@ -73,21 +89,16 @@ func Dial(address string, security Security, protocol Protocol, getClusterID fun
 }
 
 func newChannel(
-	address string, encryption credentials.TransportCredentials, headers requestHeaders,
+	address string, encryption credentials.TransportCredentials, headers requestHeaders, openSocket socketOpener,
 ) (created *channel, err error) {
 	created = &channel{}
 	created.monitor.sendPing = func() {
 		_ = created.Invoke(context.Background(), pingMethod, &emptypb.Empty{}, &emptypb.Empty{})
 	}
 	dialSocket := func(ctx context.Context, _ string) (net.Conn, error) {
-		socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		socket, err := openSocket(ctx)
 		if err != nil {
 			return nil, err
-		}
-		if Protocol(headers.constants[protocolKey]) == PeerProtocol {
-			prioritized := &readdelay.Socket{Conn: socket}
-			prioritized.Prioritize()
-			socket = prioritized
 		}
 		return created.monitor.wrapSocket(socket), nil
 	}

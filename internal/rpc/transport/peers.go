@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"sync"
 	"sync/atomic"
 )
@@ -89,6 +91,25 @@ func (peers *Peers) GetConnection(nodeID uint64) *Connection {
 		return connection
 	}
 	return newClosedConnection(fmt.Sprintf("node %d has no known address", nodeID))
+}
+
+// DialTunnel returns a further connection to a node, which carries every traffic class on socket and cannot reconnect.
+// TLS and the token apply between the two servers as usual.
+func (peers *Peers) DialTunnel(nodeID uint64, socket net.Conn) (*Connection, error) {
+	address, exists := peers.current.Load().addresses[nodeID]
+	if !exists {
+		return nil, fmt.Errorf("node %d has no known address", nodeID)
+	}
+	connection, err := newConnection(address, peers.security, PeerProtocol, peers.getClusterID,
+		func(context.Context) (net.Conn, error) { return socket, nil })
+	if err != nil {
+		return nil, err
+	}
+	for class := 1; class < len(connection.channels); class++ {
+		connection.channels[class].Close()
+		connection.channels[class] = connection.channels[0]
+	}
+	return connection, nil
 }
 
 // GetAddresses returns a copy of the addresses by node id.
