@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ const (
 
 // packetPadding fills a jumbo frame. It opens every stream, and recurs on the socket that carries the heartbeats. So a
 // path that drops full-size packets counts as broken, instead of sustaining a leader that can receive no record.
-var packetPadding = make([]byte, 9216)
+var packetPadding = bytes.Repeat([]byte("padding."), 9216/8)
 
 var errRefusedByMajority = errors.New("a majority of the cluster refuses this server")
 
