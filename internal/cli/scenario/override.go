@@ -122,6 +122,12 @@ func (decoder nodeDecoder) mergeOverride(key string, base, override *yaml.Node) 
 	for pair := range slices.Chunk(override.Content, 2) {
 		index, exists := indexesByName[pair[0].Value]
 		if !exists {
+			name, _, _ := strings.Cut(pair[0].Value, "[")
+			if listIndex, ok := indexesByName[name]; ok && isPathMapping(override) &&
+				resolveAlias(merged.Content[listIndex+1]).Kind == yaml.SequenceNode {
+				listKey := joinKey(key, name)
+				return nil, decoder.newError(listKey, override, "is a list; set the whole value of %s", listKey)
+			}
 			index, merged.Content = len(merged.Content), append(merged.Content, nil, nil)
 		}
 		value, err := decoder.mergeOverride(joinKey(key, pair[0].Value), merged.Content[index+1], pair[1])

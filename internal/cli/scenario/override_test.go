@@ -95,3 +95,11 @@ func TestOverrideRefusesAPathThroughAListOrScalar(t *testing.T) {
 		assert.ErrorContains(t, err, "which has no keys; set the whole value of params.", override)
 	}
 }
+
+func TestAnOverrideWithAnIndexInBracketsIsRefused(t *testing.T) {
+	scenario := minimalScenario + `params: {shops: [{price: 1}, {price: 2}], "size[0]": 3}`
+	_, err := loadFiles(t, scenario, minimalAgents, "params.shops[1].price=9")
+	require.ErrorContains(t, err, "is a list")
+	_, err = loadFiles(t, scenario, minimalAgents, "params.size[0]=9")
+	require.NoError(t, err)
+}

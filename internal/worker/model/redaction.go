@@ -108,6 +108,11 @@ func (credentials *credentials) addQuerySecret(parameter string) {
 	name := strings.TrimSuffix(parameter, "="+value)
 	credentials.addNamedSecret(name, value)
 	credentials.addNamedSecret(name, unescaped)
+	if parts := strings.Split(parameter, ";"); len(parts) > 1 { // Some servers separate parameters with it.
+		for _, part := range parts {
+			credentials.addQuerySecret(part)
+		}
+	}
 }
 
 func (credentials *credentials) addSecrets(secrets ...string) {

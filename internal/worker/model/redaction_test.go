@@ -39,6 +39,7 @@ func TestRedaction_RemovesEveryFormOfKeyFromRecordsAndErrors(t *testing.T) {
 			{urlVariable: address, headersVariable: "X-Gateway-Key: " + key},
 			{urlVariable: address, headersVariable: "Authorization: Bearer " + key},
 			{urlVariable: address + "?key=" + escapedKey},
+			{urlVariable: address + "?v=1;key=" + escapedKey},
 			{urlVariable: strings.Replace(address, "//", "//"+escapedKey+":x@", 1)},
 		} {
 			result, err := newTestCaller(t, spec, variables).Call(t.Context(), newTestAttempt())

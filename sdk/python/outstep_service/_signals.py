@@ -6,11 +6,14 @@ import os
 import signal
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+# timeout(1) signals a process and then its group, so a SIGTERM this soon is no second request.
+_DUPLICATE_SECONDS = 1
 
 _Result = TypeVar("_Result")
 
@@ -80,12 +83,15 @@ class ShutdownSignals:
     def __init__(self) -> None:
         self.drain = asyncio.Event()
         self.abort = asyncio.Event()
+        self._drain_time = 0.0
         add_stop_handler(self._handle_signal)
 
     def _handle_signal(self, number: int) -> None:
         if self.drain.is_set():
-            self.abort.set()
+            if number == signal.SIGINT or time.monotonic() - self._drain_time > _DUPLICATE_SECONDS:
+                self.abort.set()
             return
+        self._drain_time = time.monotonic()
         self.drain.set()
         if number == signal.SIGINT:
             print("Finishing the calls. Press Ctrl-C again to abandon them.", file=sys.stderr)

@@ -1,9 +1,12 @@
+import asyncio
 import functools
 import os
 import signal
 import socket
+from unittest import mock
 
 import pytest
+from outstep_service._signals import ShutdownSignals
 from service_process import BLOCKED_STEPS, Service, StartService, read_reply, wait_until
 
 EMPTY_STEP = "step = lambda request: record_event('start') or {}"
@@ -209,3 +212,15 @@ def test_service_runs_and_drains_inside_a_running_event_loop(
     service.release_steps()
     assert read_reply(connection)[0] == 200
     assert service.wait_for_exit() == 0
+
+
+def test_a_duplicate_sigterm_abandons_no_call() -> None:
+    async def send_signals() -> list[bool]:
+        signals, results = ShutdownSignals(), []
+        for seconds in (100, 100.5, 102):
+            with mock.patch("time.monotonic", return_value=seconds):
+                signals._handle_signal(signal.SIGTERM)
+            results.append(signals.abort.is_set())
+        return results
+
+    assert asyncio.run(send_signals()) == [False, False, True]
