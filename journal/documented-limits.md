@@ -1,0 +1,103 @@
+# Which documented limits are bugs
+
+A model collected every limit that the documents, the journal and the code's comments admitted, and those that its testers had seen in the
+dashboard. Each was then compared with the [guarantees](../docs/reference/guarantees.md). A verdict of "fixed" rests on the linked entry and its test.
+
+## Known issues
+
+| Limit | Entry, and a test that is expected to fail |
+| --- | --- |
+| One disk returns to a block-level snapshot | [reverted-disk-voted](bug-reverted-disk-voted.md), `TestOneRevertedDiskLosesNoSavedStep` |
+| Emptied founders deny saved records; now only once they have a run | [emptied-founders-denied-saved-records](bug-emptied-founders-denied-saved-records.md), `TestEmptiedFoundersWithANewRunDoNotDenyASavedRecord` |
+| Wrong content under valid checksums is served; changed values no longer are | [wrong-value-is-served](bug-wrong-value-is-served.md), `TestReplicaWithoutAKeyOfTheMessageIndexOmitsNoMessage` |
+| New replicas copy wrong content; now only missing keys and values of earlier releases | [wrong-value-is-served](bug-wrong-value-is-served.md), `TestRepair_CheckpointCopiesNoStoreThatLacksAKey` |
+| No store of a shard opens | [no-store-opens](bug-no-store-opens.md), `TestShardServesItsRecordsAfterEveryManifestIsLost` |
+| A removed majority starts again, cut off | [removed-servers-served-an-old-history](bug-removed-servers-served-an-old-history.md), `TestServersThatARecoveryRemovedServeNoOldHistory` |
+| A partition separates two shards' majorities; now only if no worker reaches both leaders | [partition-between-majorities](bug-partition-between-majorities.md), `TestRunAdvancesBetweenTwoMajoritiesIfTheWorkerNeedsARelay` |
+| A shard that is down is not compared after a rollback | [reads-join-two-histories](bug-reads-join-two-histories.md), `TestMixedHistoriesStayUnreadableWhileAShardIsDown` |
+| A scan misses a rollback of only the very latest steps | [reads-join-two-histories](bug-reads-join-two-histories.md), `TestTheHistoryIDChangesIfAReopenedShardSavesASelectedStepAgain` |
+| `recover` undoes a decommission | [recovery-excluded-servers-with-later-steps](bug-recovery-excluded-servers-with-later-steps.md), `TestCore_RecoverCluster_KeepsADecommissionThatTheSurvivorsMissed` |
+| A backup starts again after a failover | [backup-restarts-at-failover](bug-backup-restarts-at-failover.md), `TestBackupContinuesThroughAFailover` |
+| A killed Slurm job loses steps | [killed-slurm-job-loses-steps](bug-killed-slurm-job-loses-steps.md), `TestTheSlurmScriptKeepsTheSavedStepsOfAKilledJob` |
+| A dashboard sends the token to the port's next owner; now only behind a proxy | [dashboard-sent-token-to-next-port-owner](bug-dashboard-sent-token-to-next-port-owner.md), `TestThePortsNextOwnerGetsNoTokenThroughAProxy` |
+| Unexplained repeats and stalls at the highest rates | [unexplained-repeats-and-stalls](bug-unexplained-repeats-and-stalls.md), without a test |
+| Cheap calls admit many expensive ones | [cheap-calls-admitted-expensive-ones](bug-cheap-calls-admitted-expensive-ones.md), `TestACostJumpKeepsABudgetThatIsNotInTokens` |
+| Mild truncation is missed; now only in old runs and at unusual contexts | [mildly-truncated-prompts](bug-mildly-truncated-prompts.md), `TestReplyToAMildlyTruncatedPromptIsNotSaved` |
+| Calls time out after a server slows down | [slowdown-repeats-calls](bug-slowdown-repeats-calls.md), `TestAServerThatSlowsDownGetsFewRepeatedCalls` |
+| Fast paid calls without usage count as free | [paid-calls-without-usage-were-free](bug-paid-calls-without-usage-were-free.md), `TestEstimatedBudgetCountsPaidCallsThatOnlyMoveTheirAgent` |
+| A fork of a fork cannot undo a wake | [fork-cannot-undo-wake](bug-fork-cannot-undo-wake.md), `TestForkOfAForkCanUndoAWake` |
+| A withdrawn draft is saved; now only after unusual phrases | [draft-saved-as-action](bug-draft-saved-as-action.md), `TestDraftLabelInAnotherLanguageIsRecognized` |
+| A hanging run takes the others' slots; now only if it has never been answered | [hanging-run-took-all-slots](bug-hanging-run-took-all-slots.md), `TestARunGetsSlotsFromOneThatWasNeverAnswered` |
+| Slow calls are taken for a hang | [slow-calls-taken-for-hang](bug-slow-calls-taken-for-hang.md), `TestSlowStepsThatShareAWorkerAreNotRepeated` |
+| A restore forgets later spending | [restore-forgets-spending](bug-restore-forgets-spending.md), `TestCallBudgetHoldsAcrossARestore` |
+| A key in a URL's path or host is stored | [key-in-url-path](bug-key-in-url-path.md), `TestKeyInThePathOfAModelURLIsNotStored` |
+| A rejected step never pauses the run; now only a last step after a failover | [rejected-step-after-failover](bug-rejected-step-after-failover.md), `TestARejectedLastStepPausesTheRunAfterAFailover` |
+| A budget grant under Slurm undoes a change | [slurm-grant-undoes-changes](bug-slurm-grant-undoes-changes.md), `TestABudgetGrantOfTheSlurmScriptKeepsAChangedSetting` |
+| A first `follows` or long paths restart the coordinator | [one-run-restarts-coordinator](bug-one-run-restarts-coordinator.md), `TestFirstFollowsOfALaggardRestartsNoCoordinator` |
+| Inputs after a failover exceed a worker's memory limit | [rechecks-exceed-worker-memory](bug-rechecks-exceed-worker-memory.md), `TestQueuedBytes_LimitRechecksToo` |
+| A large input on a slow link ends a session | [large-input-ends-session](bug-large-input-ends-session.md), `TestInputThatTakesSecondsToArriveEndsNoSession` |
+| `explain` names the wrong blocker; now only an idle one | [explain-named-no-blocker](bug-explain-named-no-blocker.md), `TestGetBlockerNamesNoIdleAgentThatItsRegionHasAdvanced` |
+| Slow free steps without usage count as paid | [paid-calls-without-usage-were-free](bug-paid-calls-without-usage-were-free.md), `TestEstimatedBudgetCountsNoSlowFreeStep` |
+| A hung large file operation is noticed late | [large-hung-operation-noticed-late](bug-large-hung-operation-noticed-late.md), `TestTimedFS_ReportsAHungRemovalWithinSeconds` |
+| A server that answers only large batches causes timeouts; the run now continues | [batch-server-never-answered](bug-batch-server-never-answered.md), `TestAServerThatAnswersOnlyLargeBatchesCausesNoTimeout` |
+
+## Design that breaks no promise
+
+| Limit | Reason |
+| --- | --- |
+| An old cluster absorbs or stops new servers with its ids, addresses and token | They look like its own emptied or removed servers, for which the second and third promises require this. |
+| Servers exit as diverged after a majority was lost or rolled back | Two histories have saved steps. Choosing one automatically would discard the other. |
+| Replicas that differ without a majority are not repaired | Nothing shows which is right, and a guess could discard the only correct copy. |
+| Two of five servers can stop or lose a shard of three replicas | The promises count a majority of replicas, and `set-replicas 5` raises it. |
+| The survivor of a lost majority loses its disk too | Every disk of the shard is then lost. |
+| A rewind discards valid steps above the common one | It follows the loss of a majority, and the operator confirms the count. |
+| Workers ignore a new cluster at other addresses | Otherwise a second cluster could take the workers of the original. |
+| A failover takes seconds above the peak rate | It costs only time, and the page on failures links the measurement. |
+| After all disks are restored, an unknown worker's running calls are repeated | The guarantees allow repeated calls after a rollback, and from a worker without a coordinator. |
+| A slow disk causes an election, or sets the pace for a minute | The run keeps advancing. |
+| After `recover`, two survivors save steps on two disks | A majority was lost, the operator chose to continue, and the status is degraded. |
+| A decommission waits for `--healing-delay` if its target fails | The run advances, and the old replica stays until then. |
+| One token permits everything, including any model URL, and nothing is encrypted at rest | The security page promises none of these protections. |
+| A second rebuild deletes the damaged store that the first one kept | An intact store had replaced it, and keeping all would fill the disk. |
+| A step that reads its own run gives wrong results | The first promise requires that a step depends only on its request. |
+| Revision 0 takes the cell `FALSE` for true | A run keeps its rules, or its saved steps would differ from lockstep. |
+| Each slot can hold a record, and `verify` holds the undelivered messages | The resources page states the first, and no limit is promised for the second. |
+| A crash, or a killed `verify --rerun`, overcounts spending | A budget is an upper bound, so a call of unknown outcome must count. |
+| A shard with a lost record does not heal around a server that is down | That server may have the only copy. |
+
+## Refuted
+
+| Limit | Reason |
+| --- | --- |
+| A reopening that is delivered twice gives two histories one number | By reading: each number is sent in one gRPC request, which is not retried, and TCP delivers no duplicate. |
+
+## Fixed
+
+| Limit | Entry |
+| --- | --- |
+| A restart forgets damage or dropped keys | [restart-forgets-corruption](bug-restart-forgets-corruption.md) |
+| A record that is corrupt on every replica keeps its shard from moving | [lost-record-pinned-its-shard](bug-lost-record-pinned-its-shard.md) |
+| A copy of a cluster changes the original | [recovery-of-a-copy-removed-original-servers](bug-recovery-of-a-copy-removed-original-servers.md) |
+| A damaged log keeps a server from starting; after EIO it still exits, as documented | [bad-sector-discarded-later-log-entries](bug-bad-sector-discarded-later-log-entries.md) |
+| A scan with `allow_unsaved`, or a backup, joins two histories | [reads-join-two-histories](bug-reads-join-two-histories.md) |
+| `restore --check` passes a file that `restore` refuses | [unusable-backup-looks-complete](bug-unusable-backup-looks-complete.md) |
+| An export reports a false rewind | [export-reports-false-rewind](bug-export-reports-false-rewind.md) |
+| Usage names beyond 256 are dropped; runs of earlier releases keep that limit | [usage-names-dropped](bug-usage-names-dropped.md) |
+| A failing run slows others at its URL | [failing-run-slowed-others](bug-failing-run-slowed-others.md) |
+| An outage is blamed on one step | [outage-blamed-on-step](bug-outage-blamed-on-step.md) |
+| A row of totals becomes an agent | [totals-row-became-an-agent](bug-totals-row-became-an-agent.md) |
+| Cached tokens hide a truncation | [mildly-truncated-prompts](bug-mildly-truncated-prompts.md) |
+| The dashboard shows one agent's values under another | [dashboard-showed-another-agents-values](bug-dashboard-showed-another-agents-values.md) |
+| A fork is refused once its origin's id is reused | [fork-accepts-other-origin](bug-fork-accepts-other-origin.md) |
+| SIGSTOP stops no calls | [sigstop-kept-calling](bug-sigstop-kept-calling.md) |
+| Honest token counts are taken for truncation; a constant count still needs `skip_truncation_check` | [numbers-taken-for-truncation](bug-numbers-taken-for-truncation.md) |
+| `serve_steps` fails beside other flags or an event loop | [python-own-flags-and-event-loop](bug-python-own-flags-and-event-loop.md) |
+| NumPy scalars pause a run | [python-numpy-values](bug-python-numpy-values.md) |
+| The dashboard's search, lists, percentages, history, large values and escaping are wrong | [dashboard-controls-and-lists-were-wrong](bug-dashboard-controls-and-lists-were-wrong.md) |
+| The dashboard shows slow calls as a stall | [slow-calls-shown-as-stalled](bug-slow-calls-shown-as-stalled.md) |
+| The dashboard shows an old status, rate or run, and throws after a deletion | [dashboard-showed-an-old-status](bug-dashboard-showed-an-old-status.md) |
+| The dashboard lists neighbors in other rooms | [maps-omit-rooms](bug-maps-omit-rooms.md) |
+| A run stays slow after a rate limit ends | [slow-after-rate-limit](bug-slow-after-rate-limit.md) |
+| A misspelled query parameter is ignored | [misspelled-query-parameter-was-ignored](bug-misspelled-query-parameter-was-ignored.md) |
+| A hung disk blocks the exit; the kernel still can | [hung-disk-prevented-exit](bug-hung-disk-prevented-exit.md) |
+| Random rejections almost stop a run | [random-rejections-stopped-run](bug-random-rejections-stopped-run.md) |
