@@ -19,3 +19,5 @@ over if it is silent for 1.5 s.
 
 **Tests.** `TestRunAdvancesWhileTheMajoritiesOfTwoShardsArePartitioned`, `TestACallReachesAPartitionedLeaderThroughAWorker`, and the fault
 cases `majorities_on_both_sides`, which now requires progress, and `paused_tunnel_workers`.
+
+`TestRunAdvancesBetweenTwoMajoritiesIfTheWorkerNeedsARelay` shows what remains, and is expected to fail.

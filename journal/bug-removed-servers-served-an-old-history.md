@@ -11,3 +11,5 @@ notice arrives. Compare an execution in which all five crashed and the other two
 same messages, and there they must resume without an operator. No rule on those servers can separate the two.
 
 The error with which they stop now tells the operator to keep the directory, which may be the only copy of the discarded steps.
+
+`TestServersThatARecoveryRemovedServeNoOldHistory` is expected to fail.

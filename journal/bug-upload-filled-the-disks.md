@@ -21,3 +21,5 @@ had filled, with an identical export of the other run. docs/operations/resources
 staging waits for the first measurement, for at most 0.5 s.
 
 **Test.** `TestStagingStopsWhileEveryDiskCanStillFlushIt`.
+
+**Still open.** A server whose disk is already full cannot start in place. `TestServerStartsOnAFullDisk` is expected to fail.

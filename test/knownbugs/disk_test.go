@@ -84,12 +84,26 @@ func TestRunCanBeDeletedAfterShardZeroRollsBackToBeforeItsCreation(t *testing.T)
 	require.Zero(knownbug.ExpectFailure(t), result.exitCode, result.stderr)
 }
 
-func TestServerWithAFrozenFileSystemExitsAfterSIGTERM(t *testing.T) {
+func startServersWithFaultyDisks(t *testing.T) *testCluster {
 	longtest.SkipIfShort(t)
 	path := filepath.Join(t.TempDir(), "faultyserver")
 	output, err := buildProgram(path, "outstep/test/faults/cmd/faultyserver")
 	require.NoError(t, err, "%s", output)
-	c := startServers(t, cluster.Config{FaultyServerBinary: path})
+	return startServers(t, cluster.Config{FaultyServerBinary: path})
+}
+
+func TestServerStartsOnAFullDisk(t *testing.T) {
+	c := startServersWithFaultyDisks(t)
+	server := c.Servers[0]
+	cluster.Kill(server)
+	server.SetDiskFault(faultyfs.Full)
+	server.Start()
+	pollUntil(cluster.WaitTimeout, func() bool { return !server.IsRunning() })
+	require.NotContains(knownbug.ExpectFailure(t), server.ReadLog(), syscall.ENOSPC.Error())
+}
+
+func TestServerWithAFrozenFileSystemExitsAfterSIGTERM(t *testing.T) {
+	c := startServersWithFaultyDisks(t)
 	server := c.Servers[0]
 	server.SetDiskFault(faultyfs.Frozen)
 	c.WaitUntil("the disk is reported as hung", func() bool {

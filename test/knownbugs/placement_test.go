@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
+	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -28,10 +29,25 @@ func TestStatusReportsAZoneThatHoldsAMajority(t *testing.T) {
 
 func TestRunAdvancesWhileTheMajoritiesOfTwoShardsArePartitioned(t *testing.T) {
 	longtest.SkipIfShort(t)
-	c, release := startServers(t, cluster.Config{ServerCount: 6, ShardCount: 2}), make(chan struct{})
+	c := startServers(t, cluster.Config{ServerCount: 6, ShardCount: 2})
+	require.True(t, c.runAcrossPartition(), "step 5 was not called in 10 s of the partition")
+}
+
+// The worker reaches the replicas of shard 1 only through server 7, a spare on their side.
+func TestRunAdvancesBetweenTwoMajoritiesIfTheWorkerNeedsARelay(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c := startServers(t, cluster.Config{ServerCount: 7, ShardCount: 2})
+	hasAdvanced := c.runAcrossPartition(c.Servers[3:6]...)
+	require.True(knownbug.ExpectFailure(t), hasAdvanced, "step 5 was not called in 10 s of the partition")
+}
+
+// runAcrossPartition separates the first three servers from the rest, and a new worker from unreachableServers.
+// It reports whether a run has reached its last step before the partition ended.
+func (c *testCluster) runAcrossPartition(unreachableServers ...*cluster.Process) bool {
+	release := make(chan struct{})
 	c.StartWorkers(1)
 	var hasLastStep atomic.Bool
-	model := startModel(t, func(call *modelCall) any {
+	model := startModel(c.t, func(call *modelCall) any {
 		call.waitForRelease(release)
 		hasLastStep.CompareAndSwap(false, call.Step == 5)
 		return object{}
@@ -41,11 +57,14 @@ func TestRunAdvancesWhileTheMajoritiesOfTwoShardsArePartitioned(t *testing.T) {
 	for _, server := range c.Servers[:3] {
 		c.Partition(server, c.Servers[3:]...)
 	}
+	for _, server := range unreachableServers {
+		c.Partition(c.Workers[0], server)
+	}
 	close(release)
 	hasAdvanced := pollUntil(10*time.Second, hasLastStep.Load)
 	c.HealNetwork()
 	c.runCommand("wait", "town")
-	require.True(t, hasAdvanced, "step 5 was not called in 10 s of the partition")
+	return hasAdvanced
 }
 
 func TestRunAdvancesWhenTheCoordinatorReceivesOnlySmallPackets(t *testing.T) {
