@@ -22,6 +22,7 @@ import (
 type cluster struct {
 	*localcluster.Cluster
 	requestCount atomic.Int64
+	isShared     bool
 }
 
 var (
@@ -49,7 +50,7 @@ func getSharedCluster(t *testing.T, shardCount int) *cluster {
 			WorkerCount: 2, SlotCount: 64,
 		})
 		require.NoError(t, err)
-		sharedClusters[shardCount] = &cluster{Cluster: started}
+		sharedClusters[shardCount] = &cluster{Cluster: started, isShared: true}
 	}
 	shared := sharedClusters[shardCount]
 	forbidRestarts(t, slices.Concat(shared.Servers, shared.Workers))
@@ -147,8 +148,18 @@ func (cluster *cluster) submitRun(t *testing.T, scenarioPath string, arguments .
 
 func (run *run) startSubmit(scenarioPath string, arguments ...string) *process {
 	run.t.Helper()
+	if run.cluster.isShared {
+		run.t.Cleanup(run.stopCalls)
+	}
 	return run.cluster.startCommand(run.t,
 		append([]string{"submit", scenarioPath, "--run-id", run.id}, arguments...)...)
+}
+
+// stopCalls keeps an unfinished run from calling the next owner of its model's port. The run may not exist.
+func (run *run) stopCalls() {
+	response, err := http.Post("http://"+run.cluster.Servers[0].Address+"/v1/runs/"+run.id+"/pause", "", nil)
+	require.NoError(run.t, err)
+	response.Body.Close()
 }
 
 func (run *run) startCommand(name string, arguments ...string) *process {
