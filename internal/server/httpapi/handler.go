@@ -72,7 +72,7 @@ func NewHandler(config Config) http.Handler {
 		{"GET", "/v1/runs/{run}/records", handler.bindRun(handler.serveRecords)},
 		{"POST", "/v1/runs/{run}/scan", handler.bindRun(handler.serveScan)},
 		{"GET", "/v1/runs/{run}/map", handler.bindRun(handler.serveMap)},
-		{"GET", "/v1/runs/{run}/spec", handler.bindRun(serveSpec)},
+		{"GET", "/v1/runs/{run}/spec", handler.bindRunLookup(serveSpec, false)},
 		{"GET", "/v1/runs/{run}/backup", handler.bindRun(handler.serveBackup)},
 		{"PUT", "/v1/runs/{run}/backup", handler.serveRestore},
 		{"POST", "/v1/runs/{run}/reruns/reserve", handler.bindRun(handler.serveRerunReservation)},
