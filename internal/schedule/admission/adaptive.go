@@ -164,7 +164,7 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		}
 		window.observeTimeout(&end, isHung)
 	case controller.override.isOn():
-		throttle.history.setResult(end.Snapshot.index, resultUnused)
+		throttle.history.addFailure(end.Snapshot.index)
 	case end.Outcome == pb.Outcome_OUTCOME_REJECTED, end.Outcome == pb.Outcome_OUTCOME_FAILED,
 		// Among background failures, a step also fails repeatedly by chance.
 		end.IsStepFailure && throttle.background.isActive:

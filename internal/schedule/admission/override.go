@@ -48,8 +48,8 @@ func (controller *Adaptive) updateOverride(now time.Duration, end *End) {
 	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED:
 		override.successCount++
 		override.excessCount = max(0, override.excessCount-override.maxFailuresPerSuccess)
-	case end.Outcome == pb.Outcome_OUTCOME_REJECTED,
-		override.isOn() && (end.IsStepFailure || end.Outcome == pb.Outcome_OUTCOME_FAILED):
+	case end.Outcome == pb.Outcome_OUTCOME_REJECTED, end.IsStepFailure,
+		override.isOn() && end.Outcome == pb.Outcome_OUTCOME_FAILED:
 		override.failureCount++
 		override.excessCount++
 	}
@@ -60,12 +60,13 @@ func (controller *Adaptive) updateOverride(now time.Duration, end *End) {
 	switch {
 	case override.isOn() && (isExcessive || end.AcceptsNoCall):
 		override.endAndBackOff()
-	case end.Outcome != pb.Outcome_OUTCOME_SUCCEEDED, seconds < overrideRoundCount*(latency+negligibleSeconds),
+	case override.successCount == 0, end.StepRetryAfter > 0, seconds < overrideRoundCount*(latency+negligibleSeconds),
 		override.successCount+override.failureCount < minOverrideSamples:
 		return
 	case !override.isOn():
 		// Under a quota, the accepted calls follow each other.
-		if goodput*latency < minWindow && controller.throttle.history.measureFailureShare() > minOverrideShare {
+		if 2*goodput*latency < minOverrideCount &&
+			controller.throttle.history.measureFailureShare() > minOverrideShare {
 			override.beginUnlessSkipped(goodput)
 		}
 	case goodput < minOverrideGain*override.baseGoodput || override.successCount < fewCallCount:
@@ -74,6 +75,10 @@ func (controller *Adaptive) updateOverride(now time.Duration, end *End) {
 		override.concurrency = 0
 		controller.throttle.riseFrom(now, level{concurrency: goodput*latency + minWindow, rate: goodput})
 	default:
+		if override.concurrency == minOverrideCount { // This interval has measured far more calls than the last.
+			override.maxFailuresPerSuccess = override.getFailureBound()
+			override.baseGoodput = min(override.baseGoodput, 1/latency)
+		}
 		override.concurrency, override.backoffCount = 2*max(minOverrideCount, goodput*latency), 0
 	}
 	override.beginInterval(now)
@@ -90,8 +95,12 @@ func (override *override) beginUnlessSkipped(goodput float64) {
 		override.skipCount--
 	default:
 		override.concurrency, override.baseGoodput, override.excessCount = minOverrideCount, goodput, 0
-		override.maxFailuresPerSuccess = minOverrideGain * override.failureCount / override.successCount
+		override.maxFailuresPerSuccess = override.getFailureBound()
 	}
+}
+
+func (override *override) getFailureBound() float64 {
+	return minOverrideGain * override.failureCount / override.successCount
 }
 
 func (override *override) endAndBackOff() {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/test/fixtures/longtest"
 )
 
 func buildRefusal(outcome pb.Outcome, status int32) responder {
@@ -60,6 +61,7 @@ func TestARunKeepsItsRateWithOneBrokenURLAndUsesItAgainLater(t *testing.T) {
 }
 
 func TestOneWorkingURLAmongManyThatRefusePausesNoRun(t *testing.T) {
+	longtest.SkipIfShort(t)
 	hosts := strings.Split("abcdefghijkl", "")
 	for name, respond := range refusalsByName {
 		for _, shape := range townShapes {
@@ -122,6 +124,7 @@ func TestAMisconfiguredWorkerIsNamedAndPausesNoRun(t *testing.T) {
 }
 
 func TestAWorkerThatHasFailedBeforeReplacesOneThatIsRefused(t *testing.T) {
+	longtest.SkipIfShort(t)
 	faults := maps.Clone(refusalsByName)
 	faults["503"], faults["429"] = buildRejection(0), buildRejection(time.Second)
 	for name, respond := range faults {

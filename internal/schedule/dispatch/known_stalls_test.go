@@ -219,3 +219,26 @@ func TestAFaultyWorkerBesideAFaultyURLPausesNoRun(t *testing.T) {
 	}
 	require.Zero(knownbug.ExpectFailure(t), pauseCount)
 }
+
+// countLateSuccesses covers the last 30 of 120 s in which 85% of calls are rejected after varying delays.
+func countLateSuccesses(t *testing.T, seed uint64) int {
+	service, random := newServiceWithoutRuns(t, 2, 32), rand.New(rand.NewPCG(seed, 1))
+	service.addColdRun(200, 1000, buildModelAt("a"))
+	service.respond = func(Start) (time.Duration, *pb.CallReport) {
+		delay := time.Duration(random.ExpFloat64() * float64(10*time.Millisecond))
+		if random.Float64() < 0.85 {
+			return delay, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_REJECTED}
+		}
+		return delay + 500*time.Millisecond, &pb.CallReport{}
+	}
+	service.serveCalls(90 * time.Second)
+	return service.serveCalls(30 * time.Second)
+}
+
+func TestARunKeepsAdvancingWhenMostCallsAreRejectedAtRandom(t *testing.T) {
+	require.Greater(t, countLateSuccesses(t, 138), 5*30)
+}
+
+func TestRandomRejectionsAreAlwaysRecognizedWithinTwoMinutes(t *testing.T) {
+	require.Greater(knownbug.ExpectFailure(t), countLateSuccesses(t, 82), 5*30)
+}

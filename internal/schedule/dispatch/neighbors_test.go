@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/test/fixtures/longtest"
 )
 
 // countSuccessesOfRun serves calls for duration, and returns the number that succeeded in run.
@@ -54,6 +55,7 @@ func (service *service) buildRunFaults() map[string]responder {
 }
 
 func TestARunKeepsItsShareBesideOneThatFailsAtTheSameURL(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for name := range new(service).buildRunFaults() {
 		// The healthy run joins after headStart, or runs before the fault if that is negative.
 		for _, headStart := range []time.Duration{-1, 0, time.Second, 2 * time.Minute} {
@@ -138,6 +140,7 @@ func TestARunThatJoinsAHangingOneGetsItsShare(t *testing.T) {
 }
 
 func TestARunKeepsItsShareBesideOneThatHangsAtTheSameURL(t *testing.T) {
+	longtest.SkipIfShort(t)
 	for _, slotCount := range []int32{20, 200} {
 		for _, headStart := range []time.Duration{-20 * time.Second, 0, 5 * time.Second, 150 * time.Second} {
 			service := newServiceWithoutRuns(t, 2, slotCount)
