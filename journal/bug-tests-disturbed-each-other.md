@@ -1,6 +1,6 @@
 # Tests failed through a shared disk and a reused port
 
-**Found.** In one whole CI run, fifteen cluster tests of `replica` timed out together, and a fork test counted calls for agents of
+**Found.** In one whole CI run, thirteen cluster tests of `replica` timed out together, and a fork test counted calls for agents of
 another test.
 
 **Cause.** The nodes reported syncs of 4 s, while all packages were built and tested at once. And a run that an earlier test had

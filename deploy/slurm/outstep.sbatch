@@ -49,10 +49,10 @@ start_step() {
 
 # stop_processes repeats SIGTERM every 10 s, because bash can lose a signal between its fork and exec.
 stop_processes() {
-	local signal_time=0
-	while kill -0 "$@" 2>/dev/null; do
+	local signal_time=0 live_pids IFS=$'\n'
+	while live_pids=$(jobs -pr | grep -Fx "$*"); do # Another process may have the id of a step that has exited.
 		if ((SECONDS >= signal_time)); then
-			kill "$@" 2>/dev/null || true
+			kill $live_pids 2>/dev/null || true
 			signal_time=$((SECONDS + 10))
 		fi
 		sleep 0.1
