@@ -9,8 +9,8 @@ up to 144 latencies.
 
 **Cost.** On seeds 0 to 131 of the sweep, together with the fixes for [shared URLs](bug-failing-run-slowed-others.md), [random
 rejections](bug-random-rejections-stopped-run.md) and [Retry-After](bug-calls-during-retry-after.md), the mean share of the best
-rate went from 100.2% to 100.0%, and the rejections for each call from 0.024 to 0.033. Fourteen backends exceed 0.05, instead of
-six. The largest loss was seed 131, with 60 small servers that shed load: from 92% to 81%.
+rate went from 100.2% to 100.0%, and the rejections for each call from 0.024 to 0.036. Twelve backends exceed 0.05, instead of
+six. The largest loss was seed 131, with 60 small servers that shed load: from 92% to 80%.
 
 **Wrong guess.** Up to 32 latencies at a low load cost that seed less, but missed the test's bound.
 
