@@ -20,3 +20,6 @@ gets five at each URL.
 model that is not deterministic.
 
 **Tests.** `dispatch/replychain_test.go`.
+
+**A regression.** A model tester found that a URL which began to give empty replies paused a crowd beside a working one. Its successes from
+before the fault counted as evidence that it worked. Only a call that began after the chain's first reply does now.

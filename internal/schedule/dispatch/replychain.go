@@ -1,6 +1,9 @@
 package dispatch
 
 import (
+	"cmp"
+	"time"
+
 	"outstep/internal/pb"
 	"outstep/internal/schedule/routing"
 )
@@ -16,10 +19,12 @@ const statusOK, minServerErrorStatus = 200, 500
 type replyChain struct {
 	endpoint *routing.Endpoint
 	length   int
+	// firstTime is when the first reply was reported.
+	firstTime time.Duration
 }
 
 // recordInvalidResponse sets what the step's next attempt learns of it.
-func (run *Run) recordInvalidResponse(retry *retryState, failed *call, report *pb.CallReport) {
+func (run *Run) recordInvalidResponse(now time.Duration, retry *retryState, failed *call, report *pb.CallReport) {
 	retry.keyVariant++
 	status := report.GetHttpStatus()
 	isReply := run.model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI &&
@@ -31,6 +36,7 @@ func (run *Run) recordInvalidResponse(retry *retryState, failed *call, report *p
 		retry.previousError, retry.chain.endpoint = report.GetError(), failed.endpoint
 		if isRefusal(report) {
 			retry.chain.length++
+			retry.chain.firstTime = cmp.Or(retry.chain.firstTime, now)
 		}
 	}
 }
@@ -72,8 +78,8 @@ func (run *Run) findChainRoute(retry *retryState) (routing.Route, bool) {
 		(retry.chain.length < retry.getMaxChainLength() || run.servesOtherSteps(retry))
 }
 
-// servesOtherSteps reports whether the endpoint of the step's chain has answered a call that began no earlier.
+// servesOtherSteps reports whether the chain's endpoint has answered a call that began after its first reply.
 func (run *Run) servesOtherSteps(retry *retryState) bool {
-	return retry.chain.length > 0 && retry.chain.endpoint.FirstAttempts.HaveSucceededSince(retry.firstStartTime) &&
+	return retry.chain.length > 0 && retry.chain.endpoint.FirstAttempts.HaveSucceededSince(retry.chain.firstTime) &&
 		!run.isRouteExcluded(retry.chain.endpoint)
 }

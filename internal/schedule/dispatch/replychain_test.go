@@ -96,3 +96,21 @@ func TestInvalidRepliesAtEveryURLPauseTheRun(t *testing.T) {
 		require.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_INVALID], 3*maxInvalidCount, shape)
 	}
 }
+
+func TestAURLWhoseRepliesBecomeInvalidWithinAStepPausesNoCrowd(t *testing.T) {
+	service := newServiceWithoutRuns(t, 4, 8)
+	run, faultTime := service.addColdRun(20, 1, buildOpenAIModelAt("a", "b")), service.now+2*time.Second
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		latency, report := respondInASecond(start)
+		if start.Agent < 2 {
+			latency = 3 * time.Second
+		}
+		if start.URLIndex == 0 && service.now+latency > faultTime {
+			_, report = rejectReply(start, "F")
+		}
+		return latency, report
+	}
+	service.serveCalls(2 * time.Minute)
+	require.Empty(t, service.Pauses)
+	require.Greater(t, int(run.GetLowestClock()), 5)
+}

@@ -239,7 +239,7 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 			pauseRun(retry.rejected.formatSummary(now, "were rejected") + " although the service answered other steps")
 		}
 	case pb.Outcome_OUTCOME_INVALID:
-		run.recordInvalidResponse(retry, failed, report)
+		run.recordInvalidResponse(now, retry, failed, report)
 		if isRefusal(report) && run.isRefusedEverywhere(now, retry, maxInvalidCount) &&
 			!run.requestRetest(now, retry, failed) {
 			pauseRun(fmt.Sprintf("%d invalid responses", retry.refused.count))
