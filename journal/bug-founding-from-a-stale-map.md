@@ -35,3 +35,6 @@ and keeps it. The old history is still served until the two groups meet.
 
 Comparing the two current configurations was rejected: reverted disks of long-replaced members could then stop a valid epoch. Test:
 `TestAFoundingThatMissedAMovedGroupYieldsToIt`.
+
+The same tester noted that the `--peers` of an empty server outside the map were ignored, because its reports are refused. They now
+count while it keeps dialing. Test: `TestAFoundingWaitsForAServerThatOnlyAnEmptyOutsiderNames`.

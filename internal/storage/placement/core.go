@@ -127,8 +127,8 @@ type Core struct {
 	// reports has the valid report of each peer, and this server's own as of the last Update.
 	reports map[uint64]*pb.NodeReport
 	uptime  time.Duration
-	// outsiderUptimes has the uptime at the latest contact of each node in pb.NodeReport.OutsiderIds.
-	outsiderUptimes map[uint64]time.Duration
+	// outsiders has the latest contact of each node in pb.NodeReport.OutsiderIds.
+	outsiders map[uint64]outsiderContact
 	// liveness has an entry for each member, as of the last Update.
 	liveness map[uint64]liveness
 }
@@ -143,8 +143,8 @@ func New(config Config, record *pb.NodeRecord) (*Core, error) {
 		},
 		clusterMap: record.GetMap(), bootstrappedShards: record.GetBootstrappedShards(),
 		isFounder: record.GetIsFounder(), reports: map[uint64]*pb.NodeReport{},
-		outsiderUptimes: map[uint64]time.Duration{},
-		evidence:        workerEvidence{map[uint64][]uint64{}, map[clusterShard]*pb.LogPosition{}},
+		outsiders: map[uint64]outsiderContact{},
+		evidence:  workerEvidence{map[uint64][]uint64{}, map[clusterShard]*pb.LogPosition{}},
 	}
 	if c.clusterMap == nil && record.GetLayout() != nil {
 		c.clusterMap = c.migrateLayout(record.Layout)

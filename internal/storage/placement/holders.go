@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"outstep/internal/pb"
 )
@@ -37,9 +38,20 @@ func (c *Core) ListUnmappedIDs() []uint64 {
 		namedIDs = append(namedIDs, report.Layout.GetNodeIds()...)
 		outsiderIDs = append(outsiderIDs, report.OutsiderIds...)
 	}
+	for _, id := range c.listOutsiderIDs() {
+		if report := c.outsiders[id].report; report.GetMap() == nil {
+			namedIDs = append(namedIDs, report.GetLayout().GetNodeIds()...)
+			outsiderIDs = append(outsiderIDs, id)
+		}
+	}
 	return sortUnion(slices.DeleteFunc(namedIDs, func(id uint64) bool {
 		return findServer(c.clusterMap, id) != nil || slices.Contains(outsiderIDs, id)
 	}))
+}
+
+type outsiderContact struct {
+	uptime time.Duration
+	report *pb.NodeReport
 }
 
 // recordOutsider notes a peer outside the map that has no data of this cluster. Its reports are refused, so the note
@@ -47,15 +59,15 @@ func (c *Core) ListUnmappedIDs() []uint64 {
 func (c *Core) recordOutsider(peerID uint64, report *pb.NodeReport) {
 	if c.clusterMap != nil && findServer(c.clusterMap, peerID) == nil &&
 		(report.GetMap() == nil || c.isFromOtherCluster(report)) {
-		c.outsiderUptimes[peerID] = c.uptime
+		c.outsiders[peerID] = outsiderContact{c.uptime, report}
 	} else {
-		delete(c.outsiderUptimes, peerID)
+		delete(c.outsiders, peerID)
 	}
 }
 
 func (c *Core) listOutsiderIDs() (nodeIDs []uint64) {
-	for id, contactUptime := range c.outsiderUptimes {
-		if c.uptime-contactUptime <= ReportTimeout {
+	for id, contact := range c.outsiders {
+		if c.uptime-contact.uptime <= ReportTimeout {
 			nodeIDs = append(nodeIDs, id)
 		}
 	}

@@ -96,3 +96,11 @@ func TestAWorkersEvidenceLastsUntilTheShardHasALeader(t *testing.T) {
 	require.NotContains(t, assigned.PossibleHolders, uint64(4))
 	require.Nil(t, assigned.WitnessedCommit)
 }
+
+func TestAFoundingWaitsForAServerThatOnlyAnEmptyOutsiderNames(t *testing.T) {
+	c := startCluster(t, 3, 1, 3)
+	c.createNode(4).config.Addresses = listAddresses(1, 4, 5)
+	c.startNodes(4)
+	c.advanceTime(ReportTimeout)
+	require.ElementsMatch(t, []uint64{1, 2, 3, 5}, c.nodes[1].state.Placements[0].PossibleHolders)
+}

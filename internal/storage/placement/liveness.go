@@ -66,8 +66,21 @@ func (c *Core) canCommitMap() bool {
 func (c *Core) isUp(id uint64) bool { return c.liveness[id].isUp }
 
 // isUnreachable reports whether a peer sends reports but receives none, as with a wrong address or certificate.
+// That includes a minority of peers that hear only each other.
 func (c *Core) isUnreachable(id uint64) bool {
-	return id != c.config.NodeID && c.reports[id] != nil && len(c.reports[id].HeardNodeIds) == 0
+	sourceIDs := []uint64{id}
+	for index := 0; index < len(sourceIDs); index++ {
+		report := c.reports[sourceIDs[index]]
+		if report == nil || id == c.config.NodeID || slices.Contains(report.HeardNodeIds, c.config.NodeID) {
+			return false
+		}
+		for _, heardID := range report.HeardNodeIds {
+			if !slices.Contains(sourceIDs, heardID) {
+				sourceIDs = append(sourceIDs, heardID)
+			}
+		}
+	}
+	return len(sourceIDs) == 1 || 2*len(sourceIDs) < len(c.reports)
 }
 
 // isCrashLooping reports whether a server has failed again soon after a return, and has not been stable since.

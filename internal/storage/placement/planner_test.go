@@ -242,3 +242,11 @@ func TestPlanner_RemovesAServerThatReceivesNothing(t *testing.T) {
 	c.advanceTime(time.Minute)
 	require.True(t, isRemoved(findServer(c.stored, 3)))
 }
+
+func TestPlanner_HealsTwoServersThatHearOnlyEachOther(t *testing.T) {
+	c := startCluster(t, 5, 1, 3)
+	isFirewalled := func(id uint64) bool { return id == 3 || id == 4 }
+	c.isCut = func(from, to uint64) bool { return isFirewalled(to) && !isFirewalled(from) }
+	c.advanceTime(2 * testHealingDelay)
+	require.ElementsMatch(t, []uint64{1, 2, 5}, c.stored.Shards[0].NodeIds)
+}
