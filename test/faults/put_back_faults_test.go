@@ -24,7 +24,7 @@ var putBackCases = []targetedFault{
 
 // buildPutBackFault rolls back servers 3 to 5, and then follows the manual: it stops all servers, applies putBack to
 // those three, and starts the servers 3 s apart in startOrder. Server 2 lags at the rollback, so the epoch that it
-// founds with the old disks lacks saved steps. The history declares no rollback, so every one of them must return.
+// founds with the old disks lacks saved steps. The rollback is undone, so every one of them must return.
 func buildPutBackFault(name string, putBack func(*cluster.Process), startOrder ...int) fault {
 	return fault{name, func(h *harness) {
 		keptStep := backUpStoppedCluster(h)

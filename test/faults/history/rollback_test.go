@@ -64,3 +64,15 @@ func TestRollbackDoesNotExemptTheObservationsBeforeIt(t *testing.T) {
 	requireBeforeRollback("stall", func(h *History) { h.Statuses = h.Statuses[1:] }, Progress)
 	requireBeforeRollback("omitted call", func(h *History) { h.Statuses[1].Usage.Calls = 5 }, Accounting)
 }
+
+func TestAnUndoneRollbackExemptsOnlyItsOwnDenials(t *testing.T) {
+	requireUndone := func(name string, undone UndoneRollback, statusCode int, expected ...Property) {
+		requireViolations(t, defaultLimits, mutations{name: func(h *History) {
+			h.Reads[2].Start, h.Reads[2].StatusCode, h.UndoneRollback = 23, statusCode, undone
+		}}, expected...)
+	}
+	requireUndone("valid", UndoneRollback{Interval{23, 24}, 1}, 409)
+	requireUndone("kept step", UndoneRollback{Interval{23, 24}, 2}, 409, ExactReads)
+	requireUndone("after the interval", UndoneRollback{Interval{22, 23}, 1}, 409, ExactReads)
+	requireUndone("404", UndoneRollback{Interval{23, 24}, 1}, 404, ExactReads)
+}
