@@ -28,8 +28,9 @@ looked like a copy, and dialed the members that had not been copied. That map no
 
 Withholding the notices was a regression, which the same tester found: after a recovery on disks that had really moved, a removed
 majority that booted again was never stopped. The sender cannot tell a move from a copy, but the recipient often can. So the notices are
-sent again, marked as uncertain. The recipient never adopts such a map. It answers 503 while the notices arrive, unless it has heard
-one of the survivors' ids in its own cluster, which proves a copy.
+sent again, marked as uncertain. The recipient never adopts such a map. It stores the survivors' ids, and answers 503 until it hears
+one of them in its own cluster, which proves a copy. At first that refusal expired with the notices, and the next tester had the old
+history served 10 s after the survivors stopped.
 
 A flag with which the operator tells the two apart was rejected, because the documented command must keep working. Cost: an original that
-starts without any of the copied servers refuses requests while a recovered copy with its token reaches it.
+starts without any of the copied servers and is reached by a recovered copy with its token, refuses requests until one of them starts.

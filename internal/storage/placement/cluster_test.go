@@ -166,6 +166,7 @@ func (c *testCluster) updateNode(id uint64, ids []uint64) {
 	report := node.state.Report
 	node.record = &pb.NodeRecord{
 		NodeId: id, Map: report.Map, BootstrappedShards: report.BootstrappedShards, IsFounder: report.IsFounder,
+		RelocatedSurvivorIds: report.RelocatedSurvivorIds,
 	}
 }
 

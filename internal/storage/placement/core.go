@@ -82,8 +82,8 @@ type Replica struct {
 
 // State is what a server should store, run and announce. It is immutable.
 type State struct {
-	// Report goes to every other node in Addresses. Its Map, BootstrappedShards and IsFounder belong in the
-	// NodeRecord, and must be durable before RequiredShards and Placements take effect.
+	// Report goes to every other node in Addresses. The fields that it shares with the NodeRecord
+	// must be durable before RequiredShards and Placements take effect.
 	Report  *pb.NodeReport
 	Routing *pb.Routing
 	// Addresses has every server of the cluster, by node id.
@@ -146,6 +146,7 @@ func New(config Config, record *pb.NodeRecord) (*Core, error) {
 		outsiders: map[uint64]outsiderContact{},
 		evidence:  workerEvidence{map[uint64][]uint64{}, map[clusterShard]*pb.LogPosition{}},
 	}
+	c.relocatedRecovery.survivorIDs = record.GetRelocatedSurvivorIds()
 	if c.clusterMap == nil && record.GetLayout() != nil {
 		c.clusterMap = c.migrateLayout(record.Layout)
 	}

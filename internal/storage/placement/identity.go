@@ -129,7 +129,7 @@ func (c *Core) HandleRemovalNotice(senderID uint64, report *pb.NodeReport) {
 	case c.isFromOtherCluster(report):
 		c.recordOlderCluster(senderID, report)
 	case findServer(report.GetMap(), c.config.NodeID).GetMayServeOriginal():
-		c.relocatedRecovery.clusterMap, c.relocatedRecovery.noticeUptime = report.Map, c.uptime
+		c.recordRelocatedRecovery(report.Map)
 	case !c.isFromCopy(senderID, report):
 		c.AdoptMap(report.GetMap())
 	}

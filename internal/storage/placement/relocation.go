@@ -2,7 +2,7 @@ package placement
 
 import (
 	"fmt"
-	"time"
+	"slices"
 
 	"outstep/internal/pb"
 )
@@ -53,27 +53,34 @@ func (c *Core) isFromCopy(senderID uint64, report *pb.NodeReport) bool {
 // server has an old history. If they were copied, it must continue. Only hearing one of the originals tells these
 // apart, so until then it refuses requests, which destroys nothing.
 type relocatedRecovery struct {
-	// clusterMap is from the latest removal notice, or nil.
-	clusterMap   *pb.ClusterMap
-	noticeUptime time.Duration
-	isCopy       bool
+	// survivorIDs is pb.NodeRecord.RelocatedSurvivorIds.
+	survivorIDs []uint64
+	// copiedIDs has the survivors that are proven to be copies. This process ignores their further notices.
+	copiedIDs []uint64
+}
+
+// recordRelocatedRecovery omits the survivors that are no members here, since this server could never hear them.
+func (c *Core) recordRelocatedRecovery(recovered *pb.ClusterMap) {
+	var survivorIDs []uint64
+	for _, survivor := range listMembers(recovered) {
+		if IsMember(c.clusterMap, survivor.Id) {
+			survivorIDs = append(survivorIDs, survivor.Id)
+		}
+	}
+	if len(survivorIDs) > 0 && !slices.Equal(survivorIDs, c.relocatedRecovery.copiedIDs) {
+		c.relocatedRecovery.survivorIDs = survivorIDs
+	}
 }
 
 // applyRelocatedRecovery completes state, which has not been published yet.
 func (c *Core) applyRelocatedRecovery(state *State) {
-	recovery := &c.relocatedRecovery
-	if recovery.clusterMap == nil || c.uptime-recovery.noticeUptime > olderClusterLifetime {
-		*recovery = relocatedRecovery{}
-		return
-	}
-	var addresses []string
-	for _, survivor := range listMembers(recovery.clusterMap) {
-		recovery.isCopy = recovery.isCopy || c.isUp(survivor.Id)
-		addresses = append(addresses, survivor.Address)
-	}
-	if !recovery.isCopy {
-		c.refuseRequests(state, fmt.Errorf("this server has stopped serving, because `cluster recover` on %v has "+
-			"removed it; switch it off, or if those servers are only a copy, stop them or start their originals",
-			addresses))
+	survivorIDs := c.relocatedRecovery.survivorIDs
+	if slices.ContainsFunc(survivorIDs, c.isUp) {
+		c.relocatedRecovery = relocatedRecovery{copiedIDs: survivorIDs}
+	} else if len(survivorIDs) > 0 {
+		state.Report.RelocatedSurvivorIds = survivorIDs
+		c.refuseRequests(state, fmt.Errorf("this server has stopped serving, because `cluster recover` on servers %v "+
+			"at new addresses has removed it; switch it off, or if those are only a copy, start one of their "+
+			"originals, if necessary on an empty data directory", survivorIDs))
 	}
 }

@@ -44,6 +44,11 @@ func TestARelocatedRecoveryStopsARemovedServerOnlyWithoutTheOriginals(t *testing
 	require.NoError(t, original.Update(Input{}).Refusal)
 	c.stopNodes(1, 2)
 	c.advanceTime(olderClusterLifetime + UpdateInterval)
+	c.startNodes(3)
+	require.ErrorContains(t, c.nodes[3].state.Refusal, "servers [1 2]")
+	c.createNode(1)
+	c.startNodes(1)
+	c.advanceTime(ReportTimeout)
 	require.NoError(t, c.nodes[3].state.Refusal)
 }
 

@@ -67,7 +67,10 @@ func (m *groupManager[M]) load(identity identity) error {
 
 // updateRecord reports whether the record has changed.
 func (m *groupManager[M]) updateRecord(report *pb.NodeReport) bool {
-	hasChanged := m.record.Map != report.Map || !slices.Equal(m.record.BootstrappedShards, report.BootstrappedShards)
+	hasChanged := m.record.Map != report.Map ||
+		!slices.Equal(m.record.BootstrappedShards, report.BootstrappedShards) ||
+		!slices.Equal(m.record.RelocatedSurvivorIds, report.RelocatedSurvivorIds)
+	m.record.RelocatedSurvivorIds = report.RelocatedSurvivorIds
 	m.record.Layout, m.record.Map, m.record.BootstrappedShards = nil, report.Map, report.BootstrappedShards
 	m.record.IsFounder = report.IsFounder // It changes only together with the map.
 	return hasChanged
