@@ -34,3 +34,9 @@ history served 10 s after the survivors stopped.
 
 A flag with which the operator tells the two apart was rejected, because the documented command must keep working. Cost: an original that
 starts without any of the copied servers and is reached by a recovered copy with its token, refuses requests until one of them starts.
+
+## A founder whose peers were replaced
+
+That tester also copied a founder whose `--peers` named only itself and removed servers, so it did not count as relocated. Removed servers
+at new addresses now count. A server also refuses a report whose relocated recovery has removed a server that is up. Tests:
+`TestACopyOfAFounderWhosePeersWereRemovedDialsNoOriginal`, `TestARelocatedRecoveryOfARunningServerIsRefusedInAReportToo`.

@@ -33,6 +33,9 @@ func (c *Core) HandleReport(peerID uint64, report *pb.NodeReport) error {
 	if c.clusterMap == nil && (report.GetOlderCluster() != nil || c.hasLeftCluster(report.GetMap())) {
 		return c.newOtherClusterError(peerID) // This server waits for the older cluster.
 	}
+	if c.isRecoveredCopy(report.GetMap()) {
+		return c.newOtherClusterError(peerID)
+	}
 	if err := c.checkSettings(peerID, report); err != nil {
 		return err
 	}

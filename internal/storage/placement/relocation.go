@@ -10,15 +10,17 @@ import (
 // Copies of a cluster's data directories have its id and its map. Their servers must not contact the original's, which
 // would take their reports and their recoveries for its own.
 
-// isRelocated reports whether --peers names several members, and each at an address that the map does not know. The
-// other addresses in the map may then lead to the cluster from which these servers were copied.
+// isRelocated reports whether --peers names several servers at addresses that the map does not know, and no member
+// at a known one. The other addresses in the map may then lead to the cluster that these servers copy.
 func (c *Core) isRelocated() bool {
 	movedCount := 0
-	for _, server := range listMembers(c.clusterMap) {
+	for _, server := range c.clusterMap.GetServers() {
 		switch address := c.config.Addresses[server.Id]; {
 		case address == "" || server.ReportedAddress == "":
 		case address == server.Address || address == server.ReportedAddress:
-			return false
+			if !isRemoved(server) {
+				return false
+			}
 		default:
 			movedCount++
 		}
@@ -47,6 +49,13 @@ func (c *Core) chooseAddress(server *pb.Server) string {
 func (c *Core) isFromCopy(senderID uint64, report *pb.NodeReport) bool {
 	heard := c.getServerReport(senderID)
 	return heard != nil && heard.Address != report.GetServer().GetAddress()
+}
+
+// isRecoveredCopy reports whether a recovery at new addresses has removed a server that is up in this cluster.
+func (c *Core) isRecoveredCopy(clusterMap *pb.ClusterMap) bool {
+	return slices.ContainsFunc(clusterMap.GetServers(), func(server *pb.Server) bool {
+		return server.MayServeOriginal && IsMember(c.clusterMap, server.Id) && c.isUp(server.Id)
+	})
 }
 
 // relocatedRecovery is a recovery at new addresses that has removed this server. If its survivors were moved, this

@@ -3,6 +3,7 @@ package placement
 import (
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,4 +99,24 @@ func TestACopyOfAGrownClusterDialsOnlyReportedAddressesEvenOnceItHasALeader(t *t
 	require.NoError(t, c.commitMap(makeAddition(5)))
 	c.advanceTime(UpdateInterval)
 	require.Contains(t, c.nodes[1].state.Addresses, uint64(5))
+}
+
+func TestACopyOfAFounderWhosePeersWereRemovedDialsNoOriginal(t *testing.T) {
+	c := startCluster(t, 3, 1, 3)
+	c.addNodes(4, 5)
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{2, 3}}))
+	c.advanceTime(time.Minute)
+	require.Len(t, listMembers(c.stored), 3)
+	c.nodes[1].config.Addresses = map[uint64]string{1: "copy-1:7000", 2: "copy-2:7000", 3: "copy-3:7000"}
+	c.startNodes(1)
+	require.Equal(t, map[uint64]string{1: "copy-1:7000"}, c.nodes[1].state.Addresses)
+}
+
+func TestARelocatedRecoveryOfARunningServerIsRefusedInAReportToo(t *testing.T) {
+	c := startCluster(t, 3, 1, 3)
+	recovered := newSuccessor(c.stored)
+	recovered.RecoveryCount++
+	recovered.Servers[2].State, recovered.Servers[2].MayServeOriginal = pb.ServerState_SERVER_STATE_REMOVED, true
+	require.ErrorIs(t, c.nodes[2].core.HandleReport(1, &pb.NodeReport{Map: recovered}), ErrOtherCluster)
+	require.Zero(t, c.nodes[2].core.GetMap().RecoveryCount)
 }
