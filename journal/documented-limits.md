@@ -39,6 +39,7 @@ dashboard. Each was then compared with the [guarantees](../docs/reference/guaran
 | `explain` names the wrong blocker; now only an idle one | [explain-named-no-blocker](bug-explain-named-no-blocker.md), `TestGetBlockerNamesNoIdleAgentThatItsRegionHasAdvanced` |
 | Slow free steps without usage count as paid | [paid-calls-without-usage-were-free](bug-paid-calls-without-usage-were-free.md), `TestEstimatedBudgetCountsNoSlowFreeStep` |
 | A hung large file operation is noticed late | [large-hung-operation-noticed-late](bug-large-hung-operation-noticed-late.md), `TestTimedFS_ReportsAHungRemovalWithinSeconds` |
+| Random rejections almost stop a run; now only at times, for minutes | [random-rejections-stopped-run](bug-random-rejections-stopped-run.md), `TestRandomRejectionsAreAlwaysRecognizedWithinTwoMinutes` |
 | A server that answers only large batches causes timeouts; the run now continues | [batch-server-never-answered](bug-batch-server-never-answered.md), `TestAServerThatAnswersOnlyLargeBatchesCausesNoTimeout` |
 
 ## Design that breaks no promise
@@ -100,4 +101,3 @@ dashboard. Each was then compared with the [guarantees](../docs/reference/guaran
 | A run stays slow after a rate limit ends | [slow-after-rate-limit](bug-slow-after-rate-limit.md) |
 | A misspelled query parameter is ignored | [misspelled-query-parameter-was-ignored](bug-misspelled-query-parameter-was-ignored.md) |
 | A hung disk blocks the exit; the kernel still can | [hung-disk-prevented-exit](bug-hung-disk-prevented-exit.md) |
-| Random rejections almost stop a run | [random-rejections-stopped-run](bug-random-rejections-stopped-run.md) |
