@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/test/fixtures/knownbug"
 )
 
 // runWithSlowDisks is runUntil with disks that need at least syncTicks for a write. Each node's is a little slower
@@ -118,5 +119,25 @@ func TestARolledBackDiskGivesADeposedLeaderNoQuorum(t *testing.T) {
 	group.setPlacement(group.placement)
 	require.False(t, group.commitEntry())
 	group.restartReplica(3, intact)
+	group.requireSettled()
+}
+
+// Node 4 has replaced node 3 while node 1 was down. Then node 2 returns to its disk from before that.
+func TestAnEmptyFormerMemberDoesNotEndTheRollbackCheck(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	earlier, snapshot, lagging := group.placement, group.cloneDisk(group.replicas[2].disk), group.stopReplica(1)
+	group.setPlacement(Placement{Nodes: []uint64{1, 2, 4}})
+	group.startEmpty(4)
+	group.runTicks(5 * ticksPerSecond)
+	require.True(t, group.commitEntry())
+	later, intact := group.placement, group.stopReplica(4)
+	group.setPlacement(earlier)
+	group.restartReplica(1, lagging)
+	group.restartReplica(2, snapshot)
+	group.startEmpty(3)
+	hasLeader := group.runUntil(ticksPerSecond, func() bool { return group.findLeader() != nil })
+	require.False(knownbug.ExpectFailure(t), hasLeader)
+	group.restartReplica(4, intact)
+	group.setPlacement(later)
 	group.requireSettled()
 }
