@@ -20,8 +20,12 @@ test-python:
 
 # -short only lowers the number of seeds and cases. The fault cases run separately built binaries,
 # in which the detector would see nothing.
+RACE_TEST = env OUTSTEP_LONG_TESTS=1 go test -race -short -timeout 30m -skip TestSelectedFaults
+# These packages use every core and no real time. At normal priority they starve the clusters of the others.
+VIRTUAL_TIME_PATTERN = /(schedule/|analysis/(planner|workload)|test/(admission|simulation))
 race:
-	OUTSTEP_LONG_TESTS=1 go test -race -short -timeout 30m -skip TestSelectedFaults ./...
+	nice -n 19 $(RACE_TEST) $$(go list ./... | grep -E '$(VIRTUAL_TIME_PATTERN)') & \
+	$(RACE_TEST) $$(go list ./... | grep -Ev '$(VIRTUAL_TIME_PATTERN)'); status=$$?; wait $$! && exit $$status
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run --allow-parallel-runners ./...

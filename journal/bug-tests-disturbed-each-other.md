@@ -9,5 +9,8 @@ left in a shared cluster kept calling its closed model, whose port the fork's mo
 **Fix.** The two steps that run all packages keep their files in memory. The fault matrix and the memory benchmark still use the
 disk. A test pauses its runs in a shared cluster when it ends. No timeout or assertion changed.
 
+**Wrong guess.** The disk was not the only cause. In memory, one such test still needed 26 s for its first 30 commits and then failed, although
+it passes in 5 s alone. `make race` now gives the packages that run in virtual time, and use every core, the lowest priority.
+
 **Unexplained.** In the same run, one `export` received a termination signal from an unknown sender. Other programs shared the
 machine, whose process ids wrap at 32,768.
