@@ -40,3 +40,6 @@ starts without any of the copied servers and is reached by a recovered copy with
 That tester also copied a founder whose `--peers` named only itself and removed servers, so it did not count as relocated. Removed servers
 at new addresses now count. A server also refuses a report whose relocated recovery has removed a server that is up. Tests:
 `TestACopyOfAFounderWhosePeersWereRemovedDialsNoOriginal`, `TestARelocatedRecoveryOfARunningServerIsRefusedInAReportToo`.
+
+A member whose address had been cleared got no notice after its decommission, as the same tester showed. It now gets the uncertain kind,
+at the address that it last reported. Test: `TestAServerWhoseAddressWasClearedStillGetsItsRemovalNotice`.

@@ -300,7 +300,7 @@ type Server struct {
 	State ServerState `protobuf:"varint,4,opt,name=state,proto3,enum=outstep.v1.ServerState" json:"state,omitempty"`
 	// The server's own entry in its --peers. A change to it replaces address.
 	ReportedAddress string `protobuf:"bytes,5,opt,name=reported_address,json=reportedAddress,proto3" json:"reported_address,omitempty"`
-	// It was removed by a recovery on servers at new addresses, which may be copies of servers that still run with it.
+	// It was removed by servers at new addresses, which may be copies of servers that still run with it.
 	MayServeOriginal bool `protobuf:"varint,6,opt,name=may_serve_original,json=mayServeOriginal,proto3" json:"may_serve_original,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -73,6 +73,9 @@ func (p *planner) updateServers() {
 		isDeletingReplicas := len(report.GetReplicaBytes()) > 0 && p.core.isUp(server.Id)
 		if p.core.isRemovalFinal(server.Id) && !isDeletingReplicas && !p.mayNeedServer(server.Id) {
 			server.State = pb.ServerState_SERVER_STATE_REMOVED
+			if server.Address == "" {
+				server.Address, server.MayServeOriginal = server.ReportedAddress, true
+			}
 		}
 	}
 }

@@ -88,8 +88,8 @@ func (c *Core) applyRelocatedRecovery(state *State) {
 		c.relocatedRecovery = relocatedRecovery{copiedIDs: survivorIDs}
 	} else if len(survivorIDs) > 0 {
 		state.Report.RelocatedSurvivorIds = survivorIDs
-		c.refuseRequests(state, fmt.Errorf("this server has stopped serving, because `cluster recover` on servers %v "+
-			"at new addresses has removed it; switch it off, or if those are only a copy, start one of their "+
+		c.refuseRequests(state, fmt.Errorf("this server has stopped serving, because servers %v "+
+			"at new addresses have removed it; switch it off, or if those are only a copy, start one of their "+
 			"originals, if necessary on an empty data directory", survivorIDs))
 	}
 }

@@ -120,3 +120,23 @@ func TestARelocatedRecoveryOfARunningServerIsRefusedInAReportToo(t *testing.T) {
 	require.ErrorIs(t, c.nodes[2].core.HandleReport(1, &pb.NodeReport{Map: recovered}), ErrOtherCluster)
 	require.Zero(t, c.nodes[2].core.GetMap().RecoveryCount)
 }
+
+func TestAServerWhoseAddressWasClearedStillGetsItsRemovalNotice(t *testing.T) {
+	c := startCluster(t, 4, 1, 3)
+	c.stopNodes(1, 2, 3, 4)
+	moved := map[uint64]string{1: "moved-1:7000", 2: "moved-2:7000", 3: "moved-3:7000"}
+	for id := range moved {
+		c.nodes[id].config.Addresses = moved
+	}
+	c.startNodes(1, 2, 3)
+	c.advanceTime(stableUptime)
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{4}}))
+	c.advanceTime(stableUptime)
+	require.Equal(t, listAddresses(4), c.nodes[1].state.RemovedAddresses)
+
+	c.startNodes(4)
+	c.nodes[4].core.HandleRemovalNotice(1, c.nodes[1].state.Report)
+	state := c.nodes[4].core.Update(Input{})
+	require.NoError(t, state.Err)
+	require.Error(t, state.Refusal)
+}
