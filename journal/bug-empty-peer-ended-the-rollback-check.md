@@ -8,9 +8,8 @@ before that. It elected the lagging one in a term that already had a leader, a m
 **Cause.** A restarted voter stops waiting once every voter of its configuration has answered. The replaced server answered with a new,
 empty replica, which could remember nothing.
 
-**Not fixed.** Only a peer with the Raft id of the configuration should end that wait early. That change to `mayVoteFor` passes this seed
-and the test below, but has not run on other seeds.
+**Fix.** Only a peer with the Raft id of the configuration ends that wait early.
 
-**Cost.** A restart beside an emptied or restored peer would then delay the election by up to 1.5 s.
+**Cost.** A restart beside an emptied or restored peer can delay the election by 1.5 s.
 
-**Test.** `TestAnEmptyFormerMemberDoesNotEndTheRollbackCheck`, which is expected to fail.
+**Test.** `TestAnEmptyFormerMemberDoesNotEndTheRollbackCheck`.

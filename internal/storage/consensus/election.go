@@ -81,6 +81,9 @@ func (e *electionTimer) mayVoteFor(last position) bool {
 		if !peer.isConnected() || peer.isVoter() && last.isBefore(peer.getPosition()) {
 			return false
 		}
+		if peer.raftID != member.RaftId && e.self.tick < e.rollbackCheckEndTick {
+			return false // That peer remembers nothing, and the voter that has replaced it may not have connected yet.
+		}
 	}
 	return true
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/test/fixtures/knownbug"
 )
 
 // runWithSlowDisks is runUntil with disks that need at least syncTicks for a write. Each node's is a little slower
@@ -135,8 +134,7 @@ func TestAnEmptyFormerMemberDoesNotEndTheRollbackCheck(t *testing.T) {
 	group.restartReplica(1, lagging)
 	group.restartReplica(2, snapshot)
 	group.startEmpty(3)
-	hasLeader := group.runUntil(ticksPerSecond, func() bool { return group.findLeader() != nil })
-	require.False(knownbug.ExpectFailure(t), hasLeader)
+	require.False(t, group.runUntil(ticksPerSecond, func() bool { return group.findLeader() != nil }))
 	group.restartReplica(4, intact)
 	group.setPlacement(later)
 	group.requireSettled()
