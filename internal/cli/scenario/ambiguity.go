@@ -135,7 +135,7 @@ func findCommentedElement(list *yaml.Node) string {
 		comments := element.HeadComment + "\n" + element.LineComment + "\n" + element.FootComment
 		for comment := range strings.SplitSeq(comments, "\n") {
 			isNote := comment == element.LineComment || numberSignPattern.MatchString(comment)
-			if mayBeValue(comment) && (element.Tag == "!!str" || !isNote) {
+			if mayBeValue(comment) && (element.Tag == "!!str" && isPlainScalar(element) || !isNote) {
 				return comment
 			}
 		}

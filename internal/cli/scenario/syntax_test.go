@@ -159,14 +159,15 @@ func TestOrdinaryCommentsBesideParamsAreAccepted(t *testing.T) {
   hours: [ # open
     #"early",
     #8,
-    9]
+    9, 'ten', #late
+    11]
   shops: #sorted
     - bakery
     - #first
       name: inn
 `, minimalAgents, "params.text=\"a \u2028 b\u0085\"")
 	require.NoError(t, err)
-	require.JSONEq(t, `{"tax":0.3,"mayor":null,"motto":"hi","hours":[9],"shops":["bakery",{"name":"inn"}],
+	require.JSONEq(t, `{"tax":0.3,"mayor":null,"motto":"hi","hours":[9,"ten",11],"shops":["bakery",{"name":"inn"}],
 		"text":"a \u2028 b\u0085"}`, loaded.Spec.GetParams())
 }
 
