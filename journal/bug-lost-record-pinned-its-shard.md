@@ -9,15 +9,19 @@ They got 503. Separately, a shard with a record that no replica could read never
 | --- | --- |
 | The repair of a blob file discarded its batch at the first value that no replica had, and stopped. | It keeps every value that any replica supplies, and continues. |
 | Nothing read a replaced store, so one failed request to it lost its records. | The stores in `damaged/state-N` are sources of each repair, if the log's history has their last entry. |
-| Learners got no damaged checkpoint, and a damaged replica was neither promoted nor made leader. | All three happen once every voter has lost its disk, or is up and has failed four repairs. |
 
 A table is still repaired whole or not at all. So a damaged replica may have the only copy of a record, and keeps its files when it is removed.
 
 **Rejected.** Healing around a voter that is down would remove the replica that may have the record.
 
-**Still open.** If a whole table is lost and a lagging replica has a part of it, that part remains only in `damaged/`. Pebble cannot excise a
+**Failed attempt.** Learners were given damaged checkpoints, and promoted, once every voter had lost its disk or failed four repairs. A model
+tester of the fixes then lost a record that two replicas could read. A repair stops at the lost record of a blob file, so later damage counted
+as unrepairable, and each replaced disk copied the leader's. That was worse than a shard that cannot move, so it was undone.
+
+**Still open.** A shard with a lost record cannot move, as `TestRepair_ShardWithALostRecordReplacesADisk` shows.
+If a whole table is lost and a lagging replica has a part of it, that part remains only in `damaged/`. Pebble cannot excise a
 part of a table that it cannot read. `TestRepair_LostTableIsRefilledAsFarAsALaggingReplicaHasIt` shows it.
 
-**Cost.** The field `is_unrepairable` in the peer protocol. The readable values of a damaged blob file are on the disk twice.
+**Cost.** The readable values of a damaged blob file are on the disk twice.
 
-**Tests.** `TestRepair_DamagedCheckpointLosesNoRecordOfTheReplicaThatItReplaces` and `TestRepair_ShardWithALostRecordReplacesADiskAndMoves`.
+**Test.** `TestRepair_DamagedCheckpointLosesNoRecordOfTheReplicaThatItReplaces`.

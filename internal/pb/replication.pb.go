@@ -623,11 +623,9 @@ type ReplicaStatus struct {
 	// The sender has corrupt data that is not repaired yet.
 	IsDamaged bool `protobuf:"varint,40,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// The replica count is being reduced, and the sender has since verified all of its files.
-	IsVerified bool `protobuf:"varint,41,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	// The sender still applies entries, and has repeatedly failed to repair its damage from the live replicas.
-	IsUnrepairable bool `protobuf:"varint,52,opt,name=is_unrepairable,json=isUnrepairable,proto3" json:"is_unrepairable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsVerified    bool `protobuf:"varint,41,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -859,13 +857,6 @@ func (x *ReplicaStatus) GetIsDamaged() bool {
 func (x *ReplicaStatus) GetIsVerified() bool {
 	if x != nil {
 		return x.IsVerified
-	}
-	return false
-}
-
-func (x *ReplicaStatus) GetIsUnrepairable() bool {
-	if x != nil {
-		return x.IsUnrepairable
 	}
 	return false
 }
@@ -1557,7 +1548,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xba\b\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x91\b\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1595,8 +1586,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18( \x01(\bR\tisDamaged\x12\x1f\n" +
 	"\vis_verified\x18) \x01(\bR\n" +
-	"isVerified\x12'\n" +
-	"\x0fis_unrepairable\x184 \x01(\bR\x0eisUnrepairable\"\xc7\x03\n" +
+	"isVerified\"\xc7\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +

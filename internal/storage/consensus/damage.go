@@ -6,23 +6,14 @@ package consensus
 
 // SetDamaged reports whether the replica is known to have corrupt data.
 func (c *Core) SetDamaged(isDamaged bool) {
-	c.self.isDamaged, c.self.isUnrepairable = isDamaged, false
+	c.self.isDamaged = isDamaged
 	c.sessions.announceStatus()
 }
-
-// MarkUnrepairable reports that the live replicas have repeatedly failed to supply the damaged data.
-func (c *Core) MarkUnrepairable() {
-	c.self.isUnrepairable = c.self.isDamaged && !c.self.isStateLost
-}
-
-// IsDamagePermanent reports whether every voter has either lost its disk, or is live and unrepairable. New replicas
-// then have to copy the damage. A voter that is down may have an intact copy, so it prevents that.
-func (c *Core) IsDamagePermanent() bool { return c.reconfigurer.isDamagePermanent() }
 
 // HandleStateMachineLoss reports that the state machine applies nothing more. It must precede HandleTasksDone for any
 // skipped task. The replica neither serves nor leads until it has fetched and installed a checkpoint.
 func (c *Core) HandleStateMachineLoss() {
-	c.self.isStateLost, c.self.isUnrepairable = true, false
+	c.self.isStateLost = true
 	c.Resign()
 	c.reads.stopServing()
 }

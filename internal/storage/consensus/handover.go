@@ -63,9 +63,7 @@ func (h *handoverPolicy) isDrained() bool {
 // ignores a handover to a follower with an unapplied change, and then accepts no proposal for an election timeout.
 func (h *handoverPolicy) canLead(peer *peer) bool {
 	last := h.self.log.getLastConfiguration()
-	isMovingDamage := h.self.isUnrepairable && !h.self.placement.includes(h.self.nodeID)
-	return h.sessions.isLive(peer) && peer.status.MayCampaign &&
-		(!peer.status.IsDamaged || h.self.isDraining || isMovingDamage && h.self.placement.includes(peer.nodeID)) &&
+	return h.sessions.isLive(peer) && peer.status.MayCampaign && (!peer.status.IsDamaged || h.self.isDraining) &&
 		peer.status.AppliedIndex >= last.Index && findMember(last, peer.raftID).GetIsVoter() &&
 		findMember(h.self.configuration, peer.raftID).GetIsVoter()
 }

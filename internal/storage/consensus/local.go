@@ -29,7 +29,7 @@ type localReplica struct {
 	diskState   DiskState
 	isSuspended bool
 	// isStateLost holds from HandleStateMachineLoss until the applier has installed a checkpoint.
-	isDamaged, isUnrepairable, isStateLost bool
+	isDamaged, isStateLost bool
 	// unlogged is a committed entry of which the lost state machine may have the only copy. It becomes zero once a
 	// leader is known, since that has every committed entry.
 	unlogged position

@@ -48,7 +48,6 @@ func (c *Core) describeReplica() *pb.ReplicaStatus {
 		MayCampaign: c.election.mayCampaign(),
 		IsDiskHung:  self.diskState != DiskHealthy, IsSuspended: self.isSuspended,
 		IsDamaged: self.isDamaged || self.isStateLost, IsVerified: c.reconfigurer.hasVerifiedFiles(),
-		IsUnrepairable: self.isUnrepairable,
 	}
 	if self.isStateLost {
 		status.AppliedIndex = 0

@@ -161,17 +161,8 @@ func (r *reconfigurer) isSettled() bool {
 		!slices.ContainsFunc(members, func(m *pb.ShardMember) bool { return !m.IsVoter || r.isUndesired(m) })
 }
 
-func (r *reconfigurer) isDamagePermanent() bool {
-	mayBeIntact := func(member *pb.ShardMember) bool {
-		peer := r.sessions.findByNodeID(member.NodeId) // A retired Raft id may have left its data to the next one.
-		return member.IsVoter && member.NodeId != r.self.nodeID &&
-			(!r.sessions.isLive(peer) || !peer.status.IsUnrepairable && !r.memberView.isRetired(member))
-	}
-	return r.self.isUnrepairable && !slices.ContainsFunc(r.self.getCommittedConfiguration().GetMembers(), mayBeIntact)
-}
-
 func (r *reconfigurer) assessMembers() (members []memberState) {
-	currentPeers, isDamagePermanent := r.handover.listCurrentPeers(), r.isDamagePermanent()
+	currentPeers := r.handover.listCurrentPeers()
 	for _, member := range r.self.configuration.Members {
 		state := memberState{ShardMember: member, isUndesired: r.isUndesired(member)}
 		peer := r.sessions.findByRaftID(member.RaftId)
@@ -186,9 +177,6 @@ func (r *reconfigurer) assessMembers() (members []memberState) {
 			state.health = memberCurrent
 		default:
 			state.health = memberLagging
-		}
-		if isDamagePermanent && state.isDamaged && (state.health == memberLeading || peer.status.IsUnrepairable) {
-			state.isDamaged, state.isVerified = false, true // A damaged replica keeps its files after its removal.
 		}
 		members = append(members, state)
 	}

@@ -181,13 +181,8 @@ func (g *Group[M]) isUnrepairable(ctx context.Context, damaged *machine[M]) bool
 	return !g.repairFiles(ctx, damaged) && ctx.Err() == nil && !damaged.isHalted()
 }
 
-func (g *Group[M]) isDamagePermanent() (isPermanent bool) {
-	g.callCore(func(core *consensus.Core) { isPermanent = core.IsDamagePermanent() })
-	return isPermanent
-}
-
-// sendCheckpoint sends damage only if it is unrepairable. A voter gets it at once: the shard may have no quorum without
-// that voter, and could then neither serve the intact records nor delete the damaged run.
+// sendCheckpoint sends damage only if it is unrepairable, and to a voter. The shard may have no quorum without that
+// voter, and could then neither serve the intact records nor delete the damaged run.
 func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStream, acceptsDamage bool) (err error) {
 	fs, directory := g.host.config.FS, g.host.directory.ChooseOutgoingPath(g.shard)
 	defer func() { err = errors.Join(err, fs.RemoveAll(directory)) }()
@@ -198,7 +193,7 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 			return err
 		}
 		defer current.contentCheck.extendLifetime()
-	} else if !acceptsDamage && !g.isDamagePermanent() || !g.isUnrepairable(ctx, current) {
+	} else if !acceptsDamage || !g.isUnrepairable(ctx, current) {
 		return damage
 	}
 	manifest, err := g.createCheckpoint(current, directory)

@@ -56,8 +56,7 @@ type repairer[M statemachine.StateMachine] struct {
 	*Group[M]
 	foundAt, retryAt time.Time
 	backoff          *routing.Backoff
-	// These count the latest failed repairs with an intact peer, and without one.
-	failureCount, sourcelessFailureCount int
+	failureCount     int
 	// cursor is that of the verification of all files, unless isVerified.
 	cursor     string
 	isVerified bool
@@ -124,13 +123,7 @@ func (r *repairer[M]) repairStateMachine(ctx context.Context) {
 	r.failureCount++
 	if _, hasIntactSource := r.listRepairSources(); !hasIntactSource {
 		r.failureCount = 0
-		if r.sourcelessFailureCount++; r.sourcelessFailureCount >= maxRepairAttempts {
-			r.events.push((*consensus.Core).MarkUnrepairable)
-		}
-		return
-	}
-	r.sourcelessFailureCount = 0
-	if damage := current.state.GetDamage(); damage != nil && r.failureCount >= maxRepairAttempts {
+	} else if damage := current.state.GetDamage(); damage != nil && r.failureCount >= maxRepairAttempts {
 		current.state.Halt(damage)
 	}
 }
