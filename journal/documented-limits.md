@@ -11,6 +11,7 @@ dashboard. Each was then compared with the [guarantees](../docs/reference/guaran
 | Emptied founders deny saved records; now only once they have a run | [emptied-founders-denied-saved-records](bug-emptied-founders-denied-saved-records.md), `TestEmptiedFoundersWithANewRunDoNotDenyASavedRecord` |
 | Wrong content under valid checksums is served; changed values no longer are | [wrong-value-is-served](bug-wrong-value-is-served.md), `TestReplicaWithoutAKeyOfTheMessageIndexOmitsNoMessage` |
 | New replicas copy wrong content; now only missing keys and values of earlier releases | [wrong-value-is-served](bug-wrong-value-is-served.md), `TestRepair_CheckpointCopiesNoStoreThatLacksAKey` |
+| A record that is corrupt on every replica keeps its shard from moving | [lost-record-pinned-its-shard](bug-lost-record-pinned-its-shard.md), `TestRepair_ShardWithALostRecordReplacesADisk` |
 | No store of a shard opens | [no-store-opens](bug-no-store-opens.md), `TestShardServesItsRecordsAfterEveryManifestIsLost` |
 | A removed majority starts again, cut off | [removed-servers-served-an-old-history](bug-removed-servers-served-an-old-history.md), `TestServersThatARecoveryRemovedServeNoOldHistory` |
 | A partition separates two shards' majorities; now only if no worker reaches both leaders | [partition-between-majorities](bug-partition-between-majorities.md), `TestRunAdvancesBetweenTwoMajoritiesIfTheWorkerNeedsARelay` |
@@ -64,7 +65,6 @@ dashboard. Each was then compared with the [guarantees](../docs/reference/guaran
 | Revision 0 takes the cell `FALSE` for true | A run keeps its rules, or its saved steps would differ from lockstep. |
 | Each slot can hold a record, and `verify` holds the undelivered messages | The resources page states the first, and no limit is promised for the second. |
 | A crash, or a killed `verify --rerun`, overcounts spending | A budget is an upper bound, so a call of unknown outcome must count. |
-| A shard with a lost record does not heal around a server that is down | That server may have the only copy. |
 
 ## Refuted
 
@@ -77,7 +77,6 @@ dashboard. Each was then compared with the [guarantees](../docs/reference/guaran
 | Limit | Entry |
 | --- | --- |
 | A restart forgets damage or dropped keys | [restart-forgets-corruption](bug-restart-forgets-corruption.md) |
-| A record that is corrupt on every replica keeps its shard from moving | [lost-record-pinned-its-shard](bug-lost-record-pinned-its-shard.md) |
 | A copy of a cluster changes the original | [recovery-of-a-copy-removed-original-servers](bug-recovery-of-a-copy-removed-original-servers.md) |
 | A damaged log keeps a server from starting; after EIO it still exits, as documented | [bad-sector-discarded-later-log-entries](bug-bad-sector-discarded-later-log-entries.md) |
 | A scan with `allow_unsaved`, or a backup, joins two histories | [reads-join-two-histories](bug-reads-join-two-histories.md) |
