@@ -22,3 +22,14 @@ func TestSlowStepsThatShareAWorkerAreNotRepeated(t *testing.T) {
 	service.serveCalls(time.Minute)
 	require.Zero(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_CANCELED], "canceled healthy calls")
 }
+
+func TestAnOutageAfterBriefRejectionsOfOneStepCausesNoPause(t *testing.T) {
+	service := newServiceWithoutRuns(t, 1, 4)
+	service.addRun(40, 0, buildModelAt("a"))
+	outageTime := service.now + 15*time.Second
+	service.injectFault(func(Start) (time.Duration, *pb.CallReport) { return rejectCall(0) }, func(start Start) bool {
+		return start.Agent == 0 || service.now >= outageTime
+	})
+	service.serveCalls(12 * time.Minute)
+	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+}
