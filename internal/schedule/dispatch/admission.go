@@ -80,6 +80,7 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	if isRejected && report.GetHttpStatus() != statusConflict {
 		end.StepRetryAfter = report.GetRetryAfter().AsDuration()
 	}
+	end.IsRetry = run.agents[call.Agent].retry != nil
 	run.updateIsolation(now, call, end)
 	isFastFailure := isRejected || end.Outcome == pb.Outcome_OUTCOME_FAILED && !end.HasTimedOut || end.IsStepFailure
 	if isFastFailure && run.routes.FindIsolation(endpoint) != nil {

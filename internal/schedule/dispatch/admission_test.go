@@ -17,6 +17,7 @@ import (
 	"outstep/internal/schedule/numeric"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -398,4 +399,19 @@ func TestNoCallReachesAnEndpointDuringItsRetryAfter(t *testing.T) {
 		service.respond = respondInASecond
 		require.Greater(t, service.serveCalls(30*time.Second), 20*32, "calls after %v", duration)
 	}
+}
+
+func TestAFewRejectedStepsOfASlowRunDoNotStopTheOthers(t *testing.T) {
+	service, model := newServiceWithoutRuns(t, 2, 16), buildModelAt("a")
+	model.MaxCallsPerSecond = 1
+	service.addColdRun(200, 1000, model)
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if 10 <= start.Agent && start.Agent < 13 {
+			return rejectCall(time.Minute)
+		}
+		return 10 * time.Millisecond, &pb.CallReport{}
+	}
+	earlyCount := service.serveCalls(80 * time.Second)
+	require.Greater(t, service.serveCalls(70*time.Second), 55)
+	require.Greater(knownbug.ExpectFailure(t), earlyCount, 60, "calls during the first Retry-After")
 }

@@ -21,6 +21,8 @@ type rejectionSeries struct {
 	firstTime time.Duration
 	// pendingCount calls have started since firstTime, and have no report yet.
 	count, pendingCount int
+	// stepCount is the part of count that was first attempts.
+	stepCount int
 }
 
 // observeEnd reports whether the endpoint accepts no call.
@@ -40,6 +42,11 @@ func (series *rejectionSeries) observeEnd(now time.Duration, end *admission.End)
 		return false
 	}
 	series.count++
+	if !end.IsRetry {
+		series.stepCount++
+	} else if 0 < series.stepCount && series.stepCount < minLongBanCount {
+		return false // The retries of a few faulty steps go first, and would renew the ban forever.
+	}
 	return series.count >= FailureThreshold && series.pendingCount == 0 && now-series.firstTime >= minBanDuration
 }
 
