@@ -165,6 +165,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A failover made replies without usage free](bug-failover-made-replies-free.md)
 - [A billed failure that reported another usage name was free](bug-failure-with-other-usage-was-free.md)
 - [The fault checkers accepted histories that break promises](bug-fault-checker-exemptions.md)
+- [Three rejected steps stopped a slow run for good](bug-few-rejected-steps-renewed-a-ban.md)
 - [`--replicas 5` needed five peers even to join a cluster](bug-five-replicas-needed-five-peers.md)
 - [A flipped bit in the last log frame was taken for a torn write](bug-flipped-last-frame-taken-for-a-torn-write.md)
 - [An existing fork accepted another origin, and refused its own after that id was reused](bug-fork-accepts-other-origin.md)
@@ -207,6 +208,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [One run's first `follows` or long paths restart the coordinator](bug-one-run-restarts-coordinator.md)
 - [One request to stop `outstep run` abandoned the calls in flight](bug-one-sigterm-abandoned-calls.md)
 - [The value of an ordinary header became [redacted] in saved speech](bug-ordinary-header-redacted.md)
+- [An outage pauses a run if one step was rejected just before it](bug-outage-after-rejections-pauses-run.md)
 - [A model outage was blamed on one step, and the run stayed paused](bug-outage-blamed-on-step.md)
 - [A key that contained another configured value was not redacted](bug-overlapping-secrets.md)
 - [Paid calls that omitted the budget's name counted as free](bug-paid-calls-without-usage-were-free.md)

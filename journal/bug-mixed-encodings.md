@@ -9,4 +9,7 @@ ends with one is never refused.
 
 **Rejected on paper.** Looking for the byte of a line feed alone would refuse common Chinese characters, which contain it.
 
+**Remaining.** A model tester of the fixes found valid files without a final line break whose last characters also spell a UTF-8 row. They are
+refused, as `TestUTF16TextThatAlsoSpellsAUTF8RowIsAccepted` shows.
+
 **Tests.** `TestRowsThatWereAppendedInAnotherEncodingAreRefused` and `TestAgentsFileInTwoEncodingsIsRefused`.

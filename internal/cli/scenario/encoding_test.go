@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+
+	"outstep/test/fixtures/knownbug"
 )
 
 func scanCSVText(text string) error {
@@ -31,4 +34,10 @@ func TestRowsThatWereAppendedInAnotherEncodingAreRefused(t *testing.T) {
 			assert.NoError(t, scanCSVText(encodeText("\ufeff"+text)), text)
 		}
 	}
+}
+
+func TestUTF16TextThatAlsoSpellsAUTF8RowIsAccepted(t *testing.T) {
+	text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id,name\nada,井上三郎")
+	require.NoError(t, err)
+	require.NoError(knownbug.ExpectFailure(t), scanCSVText(text))
 }
