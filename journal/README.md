@@ -116,6 +116,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [first-release-figures](first-release-figures.md): every run, target and miss of the first release, and its roofline.
 - [second-release-figures](second-release-figures.md): the detailed tables of the second release, and the claims that were corrected.
 - [third-release-timing](third-release-timing.md): alternating runs against the second release, and why the write buffer returned.
+- [documented-limits](documented-limits.md): which documented limits are bugs, and which are design.
 
 ## Bugs
 

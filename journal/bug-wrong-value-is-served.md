@@ -27,3 +27,6 @@ of a mailbox, and costs a read for each applied message. Reading each inbox from
 `TestFormat3StoreOpensWholeAndEqualsAReplicaWithChecksums`.
 
 `TestReplicaWithoutAKeyOfTheMessageIndexOmitsNoMessage` and `TestRepair_CheckpointCopiesNoStoreThatLacksAKey` are expected to fail.
+
+**Measured on an idle machine.** `outstep bench examples/festival.yaml --steps 30 --time-scale 0` on 32 cores, alternating: 68348cc5 took 7.27, 6.99
+and 7.00 s. bfb524d8, which has this fix and many others, took 7.13, 7.29 and 7.25 s.
