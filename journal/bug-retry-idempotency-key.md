@@ -12,3 +12,6 @@ the counts of up to 4,096 steps.
 
 **Tests.** `TestARetryKeepsItsKeyAcrossAFailover`, `TestTheRetryOfARefusedReplyHasANewKey`,
 `TestARestartAfterAPauseRepeatsNoKeyOfARefusedReply`.
+
+The tester's mock reports 4,000 tokens even for a padded prompt, so the truncation probe pauses its run. A copy that counts the padding, with
+its checks unchanged, passes, and still fails at 68348cc5.
