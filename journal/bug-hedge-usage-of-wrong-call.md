@@ -7,13 +7,15 @@ Found by a model tester of the model connectors. When a call and its hedge both 
 never.
 
 **Fix.** Budgets count each report, whichever call is saved. For the totals, the feed carries a record's latency in microseconds,
-which the report of its call has too. Stored summaries are unchanged, so the presumption remains for large records that a feed
-reads from the disk after it reconnects.
+which the report of its call has too. The stored summary of a large record has no latency, so a feed that reconnects reads the
+records that it has missed instead, at most 16 MiB for each message.
 
-**Cost.** About 3 bytes a record in the feed.
+**Rejected without being built.** Adding the latency to stored summaries. Replicas compare them and derive them again, so that
+needs a migration.
 
-**Test.** `TestTheUsageOfAHedgeThatIsNotSavedIsCounted`.
+**Cost.** About 3 bytes a record in the feed. After a reconnection, the shard reads the missed records in full. A load still reads
+summaries.
 
-**Still open.** For those large records, the status can total the wrong call's usage. A fix changes the stored summaries, which
-replicas compare and derive again, so it needs a migration. `TestFollowRunSendsTheLatencyOfALargeStoredRecord` is expected to
-fail.
+**Tests.** `TestTheUsageOfAHedgeThatIsNotSavedIsCounted`, `TestFollowRunSendsTheLatencyOfALargeStoredRecord`,
+`TestAResumedFollowRunReadsFewLargeRecordsForEachChunk`. The second now sends known clocks, as every feed does. Without them it
+described a load, which uses no latency.

@@ -88,7 +88,8 @@ func (sender *chunkSender) sendRange(next, end, maxLength int64) error {
 		if err := sender.sendSegment(segment); err != nil {
 			return err
 		}
-		size, sentLength := int64(len(segment.chunk)), segment.end-segment.start
+		size := int64(max(len(segment.chunk), segment.readBytes/readAmplification))
+		sentLength := segment.end - segment.start
 		if segment.err != nil {
 			size = 2 * maxSegmentBytes
 		}

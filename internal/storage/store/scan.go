@@ -136,8 +136,11 @@ func (scan *scan) getStepRange(agent world.AgentIndex) (first, last world.Step) 
 
 func (scan *scan) isResolved(step world.Step) bool { return !scan.AsStored || step == scan.FirstStep }
 
+// canUseSummaries is false for a resumed stream. It needs the latencies, which identify the saved ones among
+// concurrent calls, and which stored summaries lack. It reads only the records that it has missed.
 func (scan *scan) canUseSummaries() bool {
-	return scan.isSummary || scan.OmitPublic && scan.OmitPrivate && scan.OmitOutput && scan.OmitCosts
+	return scan.isSummary && len(scan.knownClocks) == 0 ||
+		scan.OmitPublic && scan.OmitPrivate && scan.OmitOutput && scan.OmitCosts
 }
 
 // getOrdinal returns the ordinal of the first selected step from key on, counting from step 0.

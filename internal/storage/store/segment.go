@@ -9,6 +9,10 @@ import (
 // maxSegmentBytes bounds a segment of more than one ordinal.
 const maxSegmentBytes = world.MaxBatchBytes
 
+// A resumed stream reads whole records to send their summaries. One in readAmplification of those bytes counts toward
+// a segment's size, so that the stream is never silent for long.
+const readAmplification = 32
+
 var errSegmentTooLarge = errors.New("segment exceeds maxSegmentBytes")
 
 // segment holds the records of a scan with ordinals in [start, end).
@@ -18,6 +22,8 @@ type segment struct {
 	chunk      []byte
 	// stepCount is the number of steps that the records cover.
 	stepCount int64
+	// readBytes is the size of the stored records. Only a resumed stream counts it.
+	readBytes int
 	// err ends the segment, but does not imply a disk failure.
 	err error
 }
@@ -54,6 +60,9 @@ func (segment *segment) fillChunk(reader *recordReader) error {
 		case err != nil:
 			return err
 		case encoded != nil:
+			if len(segment.knownClocks) > 0 {
+				segment.readBytes += len(encoded)
+			}
 			length := reader.records.getSpanLength(key)
 			if coveredSteps != nil {
 				coveredSteps[ordinal%segment.agentCount] = key.Step + length - 1
@@ -159,7 +168,7 @@ func (segment *segment) appendRecord(buffer []byte, record *world.Record) []byte
 }
 
 func (segment *segment) checkSize(size int) error {
-	if size > maxSegmentBytes && segment.end-segment.start > 1 {
+	if max(size, segment.readBytes/readAmplification) > maxSegmentBytes && segment.end-segment.start > 1 {
 		return errSegmentTooLarge
 	}
 	return nil
