@@ -7,6 +7,10 @@ link, the call started in the first session.
 
 **Cause.** Only a whole message shows the worker that its coordinator is alive, and one input is one message.
 
-**Still open.** Splitting an input changes the worker protocol. That was not tried.
+**Fix.** The server that terminates a session sends a message above 32 KiB in fragments, each of which renews the lease. A worker
+announces that it reads fragments, so the protocol version is unchanged.
 
-**Test.** `TestInputThatTakesSecondsToArriveEndsNoSession` is expected to fail.
+**Cost.** Such a message is copied once more on the server, and twice more on the worker. A link below about 200 kbit/s is still too
+slow for a fragment.
+
+**Test.** `TestInputThatTakesSecondsToArriveEndsNoSession`.

@@ -7,6 +7,10 @@
 **Cause.** A new coordinator sends the input of each announced call at once, and the worker cannot refuse one without losing a
 paid call.
 
-**Still open.** The coordinator would have to pace those inputs. That was not tried.
+**Fix.** A worker drops the input of a recheck that does not fit, as it does for a task, but keeps the call. Once it has room, it
+names the call in `returned_recheck_ids`, and the coordinator sends the recheck again.
 
-**Test.** `TestQueuedBytes_LimitRechecksToo` is expected to fail.
+**Cost.** Those inputs are sent twice or more.
+
+**Tests.** `TestQueuedBytes_LimitRechecksToo`, `TestAReturnedRecheckIsSentAgainUntilItsStepIsSaved`. The coordinator of
+`TestTable_RandomEvents` now answers the new field too.

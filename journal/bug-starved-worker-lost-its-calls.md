@@ -20,8 +20,13 @@ measured apart.
 | The grace for overload with any number of workers | Not built. A starved worker machine does not delay the servers. |
 | The worker reports its own scheduling delay | Not built. It needs a new field, and misses slow links. |
 
-**Cost.** If a worker that was recently late freezes or is cut off, its steps and a `pause` wait for 10 s instead of 2. A crash that closes
-the connection is detected as before.
+**A regression.** A late worker whose machine then failed also kept its steps for 10 s, although 2 s are promised. But the kernel of a
+starved worker still acknowledges heartbeats. A Linux server now ends the session after 2 s if its packets have had no acknowledgment for
+1.5 s. With all packets of a late worker dropped, its step was assigned again after 1.7 s instead of 9.7 s
+(`TestSessionTimeout_IsNotLongerForAMachineThatAcknowledgesNothing`).
+
+**Cost.** If the process of a recently late worker freezes, or its machine fails behind a TCP proxy, its steps and a `pause` wait for 10 s
+instead of 2. A crash that closes the connection is detected as before.
 
 **What remains.** A first stall of 2 s without any earlier sign cannot be told from a freeze. A new coordinator still waits only 2 s
 for the roster. After a reset, a worker that needs over 500 ms to reconnect counts as crashed. That is the likely cause of 8 repeated calls

@@ -117,8 +117,10 @@ type WorkerMessage struct {
 	Warning string `protobuf:"bytes,7,opt,name=warning,proto3" json:"warning,omitempty"`
 	// Several connections in a row have stopped passing data while they carried records, although their server answers.
 	CannotSendRecords bool `protobuf:"varint,8,opt,name=cannot_send_records,json=cannotSendRecords,proto3" json:"cannot_send_records,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Calls whose recheck did not fit in the worker's memory. The coordinator sends it again.
+	ReturnedRecheckIds []uint64 `protobuf:"varint,9,rep,packed,name=returned_recheck_ids,json=returnedRecheckIds,proto3" json:"returned_recheck_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WorkerMessage) Reset() {
@@ -207,6 +209,13 @@ func (x *WorkerMessage) GetCannotSendRecords() bool {
 	return false
 }
 
+func (x *WorkerMessage) GetReturnedRecheckIds() []uint64 {
+	if x != nil {
+		return x.ReturnedRecheckIds
+	}
+	return nil
+}
+
 type SessionSave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique within the session.
@@ -280,9 +289,11 @@ type Announcement struct {
 	// Equal for workers that share a loopback interface, and so call the same server at a loopback URL.
 	Machine string `protobuf:"bytes,16,opt,name=machine,proto3" json:"machine,omitempty"`
 	// A hint, with which a new coordinator keeps agents on their workers.
-	CachedValues  []*CachedValues `protobuf:"bytes,20,rep,name=cached_values,json=cachedValues,proto3" json:"cached_values,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CachedValues []*CachedValues `protobuf:"bytes,20,rep,name=cached_values,json=cachedValues,proto3" json:"cached_values,omitempty"`
+	// The worker reads CoordinatorMessage.fragment.
+	AcceptsFragments bool `protobuf:"varint,21,opt,name=accepts_fragments,json=acceptsFragments,proto3" json:"accepts_fragments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -376,6 +387,13 @@ func (x *Announcement) GetCachedValues() []*CachedValues {
 		return x.CachedValues
 	}
 	return nil
+}
+
+func (x *Announcement) GetAcceptsFragments() bool {
+	if x != nil {
+		return x.AcceptsFragments
+	}
+	return false
 }
 
 // CachedValues lists the private values of one run that a worker holds.
@@ -705,8 +723,11 @@ type CoordinatorMessage struct {
 	ReturnedSaveIds []uint64 `protobuf:"varint,12,rep,packed,name=returned_save_ids,json=returnedSaveIds,proto3" json:"returned_save_ids,omitempty"`
 	// With is_heartbeat: only the relay is known to run. The message spares the worker a probe, but renews no lease.
 	IsCoordinatorSilent bool `protobuf:"varint,13,opt,name=is_coordinator_silent,json=isCoordinatorSilent,proto3" json:"is_coordinator_silent,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The next part of a large encoded CoordinatorMessage. Each part renews the worker's lease, and has no other field.
+	Fragment       []byte `protobuf:"bytes,14,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	IsLastFragment bool   `protobuf:"varint,15,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CoordinatorMessage) Reset() {
@@ -826,6 +847,20 @@ func (x *CoordinatorMessage) GetReturnedSaveIds() []uint64 {
 func (x *CoordinatorMessage) GetIsCoordinatorSilent() bool {
 	if x != nil {
 		return x.IsCoordinatorSilent
+	}
+	return false
+}
+
+func (x *CoordinatorMessage) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *CoordinatorMessage) GetIsLastFragment() bool {
+	if x != nil {
+		return x.IsLastFragment
 	}
 	return false
 }
@@ -974,7 +1009,7 @@ var File_outstep_v1_work_proto protoreflect.FileDescriptor
 const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/work.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xdc\x02\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x8e\x03\n" +
 	"\rWorkerMessage\x12<\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x18.outstep.v1.AnnouncementR\fannouncement\x120\n" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
@@ -983,10 +1018,11 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\x12-\n" +
 	"\x05saves\x18\x06 \x03(\v2\x17.outstep.v1.SessionSaveR\x05saves\x12\x18\n" +
 	"\awarning\x18\a \x01(\tR\awarning\x12.\n" +
-	"\x13cannot_send_records\x18\b \x01(\bR\x11cannotSendRecords\"P\n" +
+	"\x13cannot_send_records\x18\b \x01(\bR\x11cannotSendRecords\x120\n" +
+	"\x14returned_recheck_ids\x18\t \x03(\x04R\x12returnedRecheckIds\"P\n" +
 	"\vSessionSave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
-	"\arequest\x18\x02 \x01(\v2\x17.outstep.v1.SaveRequestR\arequest\"\xe9\x03\n" +
+	"\arequest\x18\x02 \x01(\v2\x17.outstep.v1.SaveRequestR\arequest\"\x96\x04\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -998,7 +1034,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x0esession_number\x18\t \x01(\x04R\rsessionNumber\x12A\n" +
 	"\x0fround_trip_time\x18\f \x01(\v2\x19.google.protobuf.DurationR\rroundTripTime\x12\x18\n" +
 	"\amachine\x18\x10 \x01(\tR\amachine\x12=\n" +
-	"\rcached_values\x18\x14 \x03(\v2\x18.outstep.v1.CachedValuesR\fcachedValues\x1a=\n" +
+	"\rcached_values\x18\x14 \x03(\v2\x18.outstep.v1.CachedValuesR\fcachedValues\x12+\n" +
+	"\x11accepts_fragments\x18\x15 \x01(\bR\x10acceptsFragments\x1a=\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06R\x05epoch\"U\n" +
@@ -1035,7 +1072,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc3\x04\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x89\x05\n" +
 	"\x12CoordinatorMessage\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\x12&\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x10.outstep.v1.TaskR\x05tasks\x12,\n" +
@@ -1050,7 +1087,9 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	" \x01(\bR\visHeartbeat\x12\x1b\n" +
 	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
 	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
-	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xc8\x02\n" +
+	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\x12\x1a\n" +
+	"\bfragment\x18\x0e \x01(\fR\bfragment\x12(\n" +
+	"\x10is_last_fragment\x18\x0f \x01(\bR\x0eisLastFragment\"\xc8\x02\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +

@@ -31,7 +31,7 @@ func TestInputThatTakesSecondsToArriveEndsNoSession(t *testing.T) {
 	c.WaitUntil("a call starts or the session ends", func() bool {
 		return model.callCount.Load() > 0 || strings.Contains(worker.ReadLog(), "session ended")
 	})
-	require.NotContains(knownbug.ExpectFailure(t), worker.ReadLog(), "session ended")
+	require.NotContains(t, worker.ReadLog(), "session ended")
 }
 
 // startBufferingProxy reads all that target sends at once, and forwards one such read in each interval.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"time"
 
 	"google.golang.org/grpc/peer"
 )
@@ -21,6 +22,17 @@ func ResetIfBacklogged(ctx context.Context) {
 		_ = connection.SetLinger(0) // It fails only if the socket is closed.
 		socket.Close()
 	}
+}
+
+// GetAcknowledgmentGap returns the time since the machine that made the incoming call of ctx last acknowledged a
+// packet. It returns 0 if no packet is outstanding, or if the time is unknown.
+func GetAcknowledgmentGap(ctx context.Context) time.Duration {
+	if socket := findSocket(ctx); socket != nil {
+		if connection, ok := socket.Conn.(*net.TCPConn); ok {
+			return readAcknowledgmentGap(connection)
+		}
+	}
+	return 0
 }
 
 // findSocket returns the TCP connection of the incoming call of ctx, or nil.

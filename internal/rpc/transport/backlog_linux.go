@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,4 +13,16 @@ func countUnacknowledgedBytes(connection *net.TCPConn) (count int) {
 		_ = raw.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
 	}
 	return count
+}
+
+func readAcknowledgmentGap(connection *net.TCPConn) (gap time.Duration) {
+	if raw, err := connection.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+			if err == nil && info.Unacked > 0 {
+				gap = time.Duration(info.Last_ack_recv) * time.Millisecond
+			}
+		})
+	}
+	return gap
 }

@@ -2,10 +2,12 @@ package transport
 
 import (
 	"context"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"outstep/internal/rpc"
@@ -46,4 +48,33 @@ func TestResetIfBacklogged_ClosesOnlyAConnectionWithUndeliveredData(t *testing.T
 		ResetIfBacklogged(stream.Context())
 		return !IsSocketOpen(stream.Context())
 	}, time.Minute, time.Millisecond)
+}
+
+func TestReadAcknowledgmentGap_GrowsOnlyWhileAPacketIsOutstanding(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	defer client.Close()
+	server, err := listener.AcceptTCP()
+	require.NoError(t, err)
+	defer server.Close()
+	const gap = 50 * time.Millisecond
+
+	_, err = server.Write([]byte{0}) // The client reads nothing, like a process without CPU time.
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return countUnacknowledgedBytes(server) == 0 }, time.Minute, time.Millisecond)
+	time.Sleep(gap)
+	require.Zero(t, readAcknowledgmentGap(server))
+
+	raw, err := client.SyscallConn()
+	require.NoError(t, err)
+	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+	}))
+	_, err = server.Write([]byte{0})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return readAcknowledgmentGap(server) >= 2*gap }, time.Minute, time.Millisecond)
 }

@@ -2,6 +2,11 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func countUnacknowledgedBytes(*net.TCPConn) int { return 0 }
+
+func readAcknowledgmentGap(*net.TCPConn) time.Duration { return 0 }

@@ -88,6 +88,9 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 	for _, id := range message.GetDiscardedCallIds() {
 		core.dispatcher.DiscardCall(core.now, sender.workerID, dispatch.CallID(id))
 	}
+	for _, id := range message.GetReturnedRecheckIds() {
+		core.dispatcher.RepeatRecheck(sender.workerID, dispatch.CallID(id))
+	}
 	for index, report := range message.GetReports() {
 		core.dispatcher.PreloadReports(sender.workerID, message.GetReports(), index)
 		core.dispatcher.FinishCall(core.now, sender.workerID, report)

@@ -62,6 +62,14 @@ func (run *Run) enqueueRecheck(call *call) {
 	}
 }
 
+// RepeatRecheck reports that a worker had no memory for the recheck of a call, and has some now.
+func (dispatcher *Dispatcher) RepeatRecheck(id WorkerID, callID CallID) {
+	// The first recheck has made the call ordinary, so its step is released.
+	if call := dispatcher.findCall(id, callID); call != nil && call.kind == kindOrdinary {
+		dispatcher.recheckQueue = append(dispatcher.recheckQueue, call)
+	}
+}
+
 // startRechecks ignores pauses, limits and slots, because a recheck makes no model call.
 func (dispatcher *Dispatcher) startRechecks() {
 	for len(dispatcher.recheckQueue) > 0 && len(dispatcher.pending.Starts) < maxStartsPerDecision {

@@ -75,6 +75,22 @@ func TestEverySessionGetsItsOwnRechecks(t *testing.T) {
 	}
 }
 
+func TestAReturnedRecheckIsSentAgainUntilItsStepIsSaved(t *testing.T) {
+	fixture := newFixture(t)
+	fixture.addIsolatedAgents(1, nil)
+	announced := buildRecheck(7, 0, 1)
+	fixture.addWorker(1, 1, announced)
+	require.Empty(t, fixture.takeStarts(0))
+	fixture.RepeatRecheck(1, announced.Call)
+	require.Empty(t, fixture.takeStarts(0))
+	require.Equal(t, []Start{announced, announced}, fixture.rechecks)
+
+	fixture.RepeatRecheck(1, announced.Call)
+	fixture.saveSteps(announced)
+	fixture.takeStarts(0)
+	require.Len(t, fixture.rechecks, 2)
+}
+
 func TestDiscardedCallIsRepeatedOnceItsSlotIsFree(t *testing.T) {
 	fixture := newFixture(t)
 	fixture.addIsolatedAgents(1, nil)

@@ -43,6 +43,8 @@ type session struct {
 	end context.CancelCauseFunc
 	// frames has the messages of a coordinator on another server. It also takes heartbeatFrame and silenceFrame.
 	frames *queue[*pb.CoordinatorFrame]
+	// acceptsFragments is that of the announcement.
+	acceptsFragments bool
 
 	startTime time.Time
 	// lateTime is that of the worker's latest late heartbeat, or nil.
@@ -64,7 +66,7 @@ func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleSer
 	session := &session{
 		upstream: upstream, id: upstream.lastSessionID.Add(1), stream: stream, end: end,
 		frames: newQueue[*pb.CoordinatorFrame](), startTime: time.Now(),
-		workerID: first.GetAnnouncement().GetWorkerId(),
+		workerID: first.GetAnnouncement().GetWorkerId(), acceptsFragments: first.GetAnnouncement().GetAcceptsFragments(),
 	}
 	lateTime, _ := upstream.lateTimes.Get(session.workerID)
 	session.lateTime.Store(lateTime)
@@ -92,16 +94,23 @@ func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleSer
 }
 
 func (session *session) receiveMessages(deliver func(*pb.WorkerMessage)) error {
-	normalTimer := inactivity.NewTimer(coordinator.SessionTimeout, session.endAsSilent)
-	slowTimer := inactivity.NewTimer(slowSessionTimeout, session.endAsSilent)
+	normalTimers := []*inactivity.Timer{inactivity.NewTimer(coordinator.SessionTimeout, session.endAsSilent)}
+	slowTimers := []*inactivity.Timer{
+		inactivity.NewTimer(coordinator.SessionTimeout, session.endIfUnreachable),
+		inactivity.NewTimer(slowSessionTimeout, session.endAsSilent),
+	}
 	for {
-		timer, startTime := normalTimer, time.Now()
+		timers, startTime := normalTimers, time.Now()
 		if session.isSlow() {
-			timer = slowTimer
+			timers = slowTimers
 		}
-		timer.Reset()
+		for _, timer := range timers {
+			timer.Reset()
+		}
 		message, err := session.stream.Recv()
-		timer.Stop() // Waiting for the coordinator does not count toward the timeout.
+		for _, timer := range timers {
+			timer.Stop() // Waiting for the coordinator does not count toward the timeout.
+		}
 		if time.Since(startTime) >= lateHeartbeatGap {
 			session.recordLateHeartbeat()
 		}
@@ -163,7 +172,11 @@ func (session *session) sendMessage(message *pb.CoordinatorMessage) {
 	session.resultMutex.Unlock()
 	// Send marshals its argument before it returns. Only tracing or a stats handler, which are off, would retain it.
 	// Its failure also fails Recv, which alone can tell a worker that moves from one that has crashed.
-	_ = session.stream.Send(message)
+	if session.acceptsFragments && !message.GetIsHeartbeat() && proto.Size(message) > fragmentBytes {
+		_ = sendFragments(session.stream.Send, message)
+	} else {
+		_ = session.stream.Send(message)
+	}
 }
 
 // postponeHeartbeat follows each message. One that renews no lease does not postpone the next one that does.

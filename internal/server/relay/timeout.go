@@ -10,14 +10,19 @@ import (
 // A worker that lacks CPU time or bandwidth falls silent as a frozen one does, but it will return with its calls. Only
 // its earlier heartbeats tell the two apart. So a worker counts as slow for slowWorkerRetention after a gap of
 // lateHeartbeatGap between its messages, and its sessions then have slowSessionTimeout. Its own lease is unchanged,
-// so it starts no call during the additional time.
+// so it starts no call during the additional time. The kernel of such a worker still acknowledges the server's
+// heartbeats. If it has not for maxAcknowledgmentGap, the machine is down or cut off, and gets no additional time.
 const (
-	lateHeartbeatGap    = 700 * time.Millisecond
-	slowWorkerRetention = time.Minute
-	slowSessionTimeout  = 10 * time.Second
+	lateHeartbeatGap     = 700 * time.Millisecond
+	slowWorkerRetention  = time.Minute
+	slowSessionTimeout   = 10 * time.Second
+	maxAcknowledgmentGap = 1500 * time.Millisecond
 	// maxSlowWorkerCount exceeds the number of workers of the largest cluster.
 	maxSlowWorkerCount = 1 << 15
 )
+
+// Tests replace getAcknowledgmentGap.
+var getAcknowledgmentGap = transport.GetAcknowledgmentGap
 
 // recordLateHeartbeat also applies to the worker's later sessions on this server.
 func (session *session) recordLateHeartbeat() {
@@ -34,6 +39,12 @@ func (session *session) isSlow() bool {
 func (session *session) endAsSilent() {
 	session.recordLateHeartbeat()
 	session.end(ErrSilent)
+}
+
+func (session *session) endIfUnreachable() {
+	if getAcknowledgmentGap(session.stream.Context()) >= maxAcknowledgmentGap {
+		session.endAsSilent()
+	}
 }
 
 // expireAfterCancel gives a worker that has canceled the stream its timeout to open another. A slow one loses the

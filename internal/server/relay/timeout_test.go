@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/rpc/transport"
 	"outstep/internal/schedule/coordinator"
 )
 
@@ -45,5 +46,15 @@ func TestSessionTimeout_IsLongerForAWorkerThatReturnsAfterAnExpiry(t *testing.T)
 		crashed.crash()
 		time.Sleep(time.Millisecond)
 		require.Error(f, crashed.ctx.Err(), "a crash ends the session at once")
+	})
+}
+
+func TestSessionTimeout_IsNotLongerForAMachineThatAcknowledgesNothing(t *testing.T) {
+	getAcknowledgmentGap = func(context.Context) time.Duration { return coordinator.SessionTimeout }
+	t.Cleanup(func() { getAcknowledgmentGap = transport.GetAcknowledgmentGap })
+	runFixture(t, func(f *fixture) {
+		for range 2 { // The first expiry marks the worker as slow.
+			f.requireTimeout(f.startSession(localNodeID), coordinator.SessionTimeout)
+		}
 	})
 }

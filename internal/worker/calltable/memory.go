@@ -41,11 +41,11 @@ func (table *Table) getLane(task *Task) *lane {
 	return table.lanes[len(table.lanes)-1]
 }
 
-// enqueueTask reports whether the task fits. A recheck always does: refusing it would lose a paid call.
+// enqueueTask reports whether the task fits.
 func (table *Table) enqueueTask(task *Task) bool {
 	lane := table.getLane(task)
 	task.lane = lane
-	if !task.Recheck && lane.queuedCount > 0 && table.queuedBytes+task.QueuedBytes > table.limits.QueuedBytes {
+	if lane.queuedCount > 0 && table.queuedBytes+task.QueuedBytes > table.limits.QueuedBytes {
 		table.setPhase(task, phaseRefused)
 		table.addAction(ActionRelease, task)
 		lane.refused = append(lane.refused, task)
@@ -84,10 +84,15 @@ func (table *Table) admitLane(lane *lane) {
 func (table *Table) returnRefusedTasks(lane *lane, maxCount int) {
 	for maxCount > 0 && len(lane.refused) > 0 {
 		task := lane.refused.pop()
-		if task.phase == phaseRefused {
-			table.abortCall(task.call)
-			maxCount--
+		if task.phase != phaseRefused {
+			continue
 		}
+		if task.Recheck {
+			table.returnRecheck(task)
+		} else {
+			table.abortCall(task.call)
+		}
+		maxCount--
 	}
 }
 

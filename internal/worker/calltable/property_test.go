@@ -180,6 +180,9 @@ func (driver *randomDriver) sendMessage() {
 	for _, id := range message.DiscardedCallIds {
 		driver.require(driver.calls[id].abandoned || !driver.calls[id].succeeded, "a valid result was discarded")
 	}
+	for _, id := range message.ReturnedRecheckIds {
+		driver.sendRecheck(id)
+	}
 	if message.Barrier != 0 {
 		for _, call := range driver.calls[:driver.barrierCallCount] {
 			driver.require(call.started || call.reported, "a barrier was echoed while a call could still start")
@@ -206,20 +209,26 @@ func (driver *randomDriver) sendControls() {
 	driver.table.ApplyControls(message)
 }
 
+func (driver *randomDriver) sendRecheck(id uint64) {
+	recheck := driver.newTask(id)
+	recheck.Recheck = true
+	driver.scheduleEvent(func() {
+		if recheck.Generation == driver.generation {
+			driver.table.AddTask(recheck)
+		}
+	})
+}
+
 func (driver *randomDriver) replaceSession() {
 	driver.table.EndSession()
 	driver.generation, driver.barrierCallCount = driver.generation+1, 0
 	announcement := driver.table.BuildAnnouncement()
 	driver.require(announcement.SessionNumber == driver.generation-1, "session_number did not increase")
 	for _, announced := range announcement.Calls {
-		call, recheck := driver.calls[announced.CallId], driver.newTask(announced.CallId)
+		call := driver.calls[announced.CallId]
 		driver.require(call.reported == announced.Finished, "an announcement is wrong about a report")
-		call.recheckedGeneration, recheck.Recheck = driver.generation, true
-		driver.scheduleEvent(func() {
-			if recheck.Generation == driver.generation {
-				driver.table.AddTask(recheck)
-			}
-		})
+		call.recheckedGeneration = driver.generation
+		driver.sendRecheck(announced.CallId)
 	}
 	for _, call := range driver.calls {
 		if call.recheckedGeneration != driver.generation {

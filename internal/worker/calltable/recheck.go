@@ -59,6 +59,13 @@ func (table *Table) discardCall(id uint64) {
 	table.addAction(ActionSendMessage, nil)
 }
 
+// returnRecheck requests a refused recheck again. Its call stays unverified, and keeps its result.
+func (table *Table) returnRecheck(recheck *Task) {
+	table.endRecheck(table.calls[recheck.CallID])
+	table.returnedRecheckIDs = append(table.returnedRecheckIDs, recheck.CallID)
+	table.addAction(ActionSendMessage, nil)
+}
+
 func (table *Table) endRecheck(call *call) {
 	if call.recheck != nil {
 		table.setPhase(call.recheck, phaseReported)

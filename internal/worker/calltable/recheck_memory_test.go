@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestQueuedBytes_LimitRechecksToo(t *testing.T) {
@@ -18,5 +16,5 @@ func TestQueuedBytes_LimitRechecksToo(t *testing.T) {
 	for _, task := range tasks {
 		table.AddTask(&Task{CallID: task.CallID, Recheck: true, RequestBytes: 6400, QueuedBytes: 500})
 	}
-	require.LessOrEqual(knownbug.ExpectFailure(t), table.queuedBytes, testLimits.QueuedBytes)
+	require.LessOrEqual(t, table.queuedBytes, testLimits.QueuedBytes)
 }

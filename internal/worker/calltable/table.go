@@ -137,8 +137,8 @@ type Table struct {
 	shards map[int]*shard
 
 	// finished holds the calls in phaseFinished.
-	finished     []*call
-	discardedIDs []uint64
+	finished                         []*call
+	discardedIDs, returnedRecheckIDs []uint64
 	// barrier is the newest barrier not yet echoed, or 0. barrierCallCount calls block it.
 	barrier          uint64
 	barrierCallCount int
