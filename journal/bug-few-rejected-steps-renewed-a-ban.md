@@ -11,6 +11,13 @@ renewed it.
 **Failed attempts.** Requiring eight rejections, or ignoring all retries, sent calls during the delay of an endpoint that rejects
 everything.
 
-**Remaining.** The other steps still wait for the first delay, and eight or more adjacent faulty steps still renew it.
+**Second fix.** The other steps still waited for the first delay. If an endpoint had fewer than eight starts in the 1.1 s before a
+series, the series now stops other steps for one second for each rejection, and in full from the eighth. On real processes, the
+run made 46 successful calls in 50 s instead of 10.
 
-**Test.** `TestAFewRejectedStepsOfASlowRunDoNotStopTheOthers`, whose last assertion is expected to fail.
+**Cost.** A slow run sends up to five more calls, which are not billed, to an endpoint that does reject everything. Three faulty
+steps and a ban give the same reports, so only another call can tell them apart.
+
+**Remaining.** Eight or more adjacent faulty steps look like a ban, and renew it.
+
+**Test.** `TestAFewRejectedStepsOfASlowRunDoNotStopTheOthers`.

@@ -8,6 +8,12 @@
 **Cause.** By reading, successes from before the outage count as evidence against the step, so [no
 replay](bug-rejected-step-after-failover.md) tests the service.
 
-**Still open.** No fix was tried.
+**Fix.** Those successes decide alone only if they have overtaken the step for 70 s, which outlasts a limit per minute. After a
+shorter time, replays test the service first.
 
-**Test.** `TestAnOutageAfterBriefRejectionsOfOneStepCausesNoPause` is expected to fail.
+**Cost.** Two repeated calls before a pause, if the other agents came to wait for a faulty step within 70 s.
+
+**Remaining.** A step that alone was rejected for over 70 s is still blamed if an outage follows. Only replays before every pause
+could exclude that.
+
+**Test.** `TestAnOutageAfterBriefRejectionsOfOneStepCausesNoPause`.

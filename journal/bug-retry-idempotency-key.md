@@ -15,3 +15,7 @@ the counts of up to 4,096 steps.
 
 The tester's mock reports 4,000 tokens even for a padded prompt, so the truncation probe pauses its run. A copy that counts the padding, with
 its checks unchanged, passes, and still fails at 68348cc5.
+
+**A regression.** The fix also changed the key after a status 500 that passes on a provider's quota error, since that may be billed and
+pauses the run. Only a reply that outstep refuses needs a new key, so an error status keeps it again
+(`TestTheRetryOfAQuotaErrorKeepsItsKey`).

@@ -18,4 +18,6 @@ an avoided one had recovered. The step now gets one attempt there too (`TestAnAv
 **Remaining.** In that search, up to three of four workers and two of three URLs failed at once, in ways that changed after 10 s. Of 1,500
 runs, 51 still paused, instead of 95, and 14 made fewer than ten calls in their fifth and sixth minute. The shortest cases of a pause have a
 faulty worker beside a faulty URL, whose failures are then counted against the healthy ones. All 14 have calls that hang.
-`TestAFaultyWorkerBesideAFaultyURLPausesNoRun` is expected to fail.
+
+**A third case.** The search for another worker covered only the URL of the step's first refusal, where a faulty URL hides every healthy
+worker. It now covers the URL at which each worker last succeeded (`TestAFaultyWorkerBesideAFaultyURLPausesNoRun`).

@@ -17,7 +17,6 @@ import (
 	"outstep/internal/schedule/numeric"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -413,5 +412,5 @@ func TestAFewRejectedStepsOfASlowRunDoNotStopTheOthers(t *testing.T) {
 	}
 	earlyCount := service.serveCalls(80 * time.Second)
 	require.Greater(t, service.serveCalls(70*time.Second), 55)
-	require.Greater(knownbug.ExpectFailure(t), earlyCount, 60, "calls during the first Retry-After")
+	require.Greater(t, earlyCount, 60, "calls during the first Retry-After")
 }

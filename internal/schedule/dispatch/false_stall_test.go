@@ -31,5 +31,5 @@ func TestAnOutageAfterBriefRejectionsOfOneStepCausesNoPause(t *testing.T) {
 		return start.Agent == 0 || service.now >= outageTime
 	})
 	service.serveCalls(12 * time.Minute)
-	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+	require.Empty(t, service.Pauses)
 }

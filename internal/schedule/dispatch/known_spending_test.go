@@ -228,6 +228,16 @@ func TestTheRetryOfARefusedReplyHasANewKey(t *testing.T) {
 	require.NotEqual(t, refused.KeyVariant, retry.KeyVariant)
 }
 
+func TestTheRetryOfAQuotaErrorKeepsItsKey(t *testing.T) {
+	fixture := newFixture(t, 1)
+	run := fixture.addIsolatedAgents(1, nil)
+	failed := fixture.takeOneStart(0)
+	fixture.sendReport(failed, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_FATAL, HttpStatus: 500})
+	require.Empty(t, fixture.takeStarts(time.Minute))
+	run.Resume()
+	require.Equal(t, failed.KeyVariant, fixture.takeOneStart(time.Minute).KeyVariant)
+}
+
 func TestAWaitingTaskIsNoEvidenceOfAHang(t *testing.T) {
 	service := newServiceWithoutRuns(t, 4, 5)
 	service.addColdRun(400, 1000, buildModelAt("a"))

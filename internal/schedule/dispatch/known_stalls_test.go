@@ -217,7 +217,7 @@ func TestAFaultyWorkerBesideAFaultyURLPausesNoRun(t *testing.T) {
 			pauseCount += len(service.Pauses)
 		}
 	}
-	require.Zero(knownbug.ExpectFailure(t), pauseCount)
+	require.Zero(t, pauseCount)
 }
 
 // countLateSuccesses covers the last 30 of 120 s in which 85% of calls are rejected after varying delays.

@@ -106,6 +106,19 @@ func (run *Run) hasOtherWorker(key pathKey, includesIdle bool) bool {
 	return false
 }
 
+// hasServingWorkerExcept reports whether another worker's latest success was at one of the run's URLs, whichever,
+// and its path there has not failed since.
+func (run *Run) hasServingWorkerExcept(excludedIDs map[WorkerID]bool) bool {
+	for id, other := range run.dispatcher.workers {
+		endpoint := other.lastSuccess.endpoint
+		if !excludedIDs[id] && run.retries.lastSuccessTime > 0 && run.routes.Contains(endpoint) &&
+			endpoint.CanUseWorker(&other.Worker) && run.retries.refusalsByPath[pathKey{id, endpoint}].count == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // isRefusedEverywhere reports whether a step has had minCount refusals that no worker or URL explains. They must
 // come from every URL that works, and from two workers and two endpoints, if the run has that many that work.
 // A replyChain must also have its full length. One URL suffices for it if that serves other steps.
@@ -128,7 +141,8 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 		return false
 	case len(workerIDs) >= maxFailureCount:
 		return true
-	case len(unexplained) < minCount:
+	case len(unexplained) < minCount,
+		retry.keyVariant == 0 && run.hasServingWorkerExcept(workerIDs): // Without a response, attempts cost nothing.
 		return false
 	}
 	first := unexplained[0]

@@ -13,10 +13,12 @@ import (
 // Once all other agents wait for a rejected step, an outage of the service and a fault of that step look alike. The
 // first must be waited out, and the second must pause the run. The first of these rules that applies decides:
 //
-//  1. New steps have repeatedly succeeded between the step's rejections, and none has failed since. It is at fault.
+//  1. New steps have succeeded between the step's rejections for longer than a rate limit lasts, and none has failed
+//     since. It is at fault.
 //  2. A step that has succeeded is sent again with its true input, and its result is discarded. In an outage
 //     this replay is rejected, and not billed.
-//  3. No input is kept, as after a failover, or a cache answers the replay. The step is at fault if it is the suspect.
+//  3. No input is kept, as after a failover, or a cache answers the replay. The step is at fault if it is the suspect,
+//     or if rule 1 lacks only the duration.
 const (
 	// A nearly spent quota admits single calls, so rule 2 needs this many consecutive successful replays.
 	requiredReplayCount = 2
@@ -103,8 +105,9 @@ func (run *Run) exportSuspect() *pb.RejectedStep {
 
 // confirmStepFault reports whether a step's rejections are no outage. If that is unknown, it may request a replay.
 func (run *Run) confirmStepFault(now time.Duration, retry *retryState, isCausedByStep bool) bool {
+	isOvertaken := isCausedByStep && retry.overtakenCount >= routing.FailureThreshold
 	switch replay := &run.replay; {
-	case isCausedByStep && retry.overtakenCount >= routing.FailureThreshold:
+	case isOvertaken && retry.overtakenTime-retry.firstStartTime >= maxRateLimitDuration:
 		return true
 	case !isCausedByStep && 2*len(run.retries.states) > int(run.agentCount): // Most steps are rejected.
 		return false
@@ -112,7 +115,7 @@ func (run *Run) confirmStepFault(now time.Duration, retry *retryState, isCausedB
 		run.saveSuspect(retry.step)
 		return true
 	case replay.step.Step == 0 || replay.isCached:
-		return retry.step == replay.suspect
+		return isOvertaken || retry.step == replay.suspect
 	default:
 		replay.isDue = now >= replay.nextTime && (replay.call == nil || replay.call.state == callEnded)
 		return false

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	minErrorStatus  = 400
 	maxInvalidCount = 5
 	// A step pauses its run after maxFailureCount failures of one kind that span Model.RetryTimeout.
 	maxFailureCount = 10
@@ -245,7 +246,7 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 			pauseRun(fmt.Sprintf("%d invalid responses", retry.refused.count))
 		}
 	case pb.Outcome_OUTCOME_FATAL:
-		if report.MayBeBilled() {
+		if isRefusedReply := report.MayBeBilled() && report.GetHttpStatus() < minErrorStatus; isRefusedReply {
 			retry.keyVariant++
 		}
 		// Such attempts are free, and a run that has had a success may have a path that still works.

@@ -23,14 +23,39 @@ type rejectionSeries struct {
 	count, pendingCount int
 	// stepCount is the part of count that was first attempts.
 	stepCount int
+	// isSparse is set if calls were rare before firstTime. A few adjacent faulty steps then fill minBanDuration.
+	isSparse bool
+}
+
+// recentStarts is a ring of the times of an endpoint's latest starts.
+type recentStarts struct {
+	times       [minLongBanCount]time.Duration
+	oldestIndex int
+}
+
+func (starts *recentStarts) addStart(now time.Duration) {
+	starts.times[starts.oldestIndex], starts.oldestIndex = now, (starts.oldestIndex+1)%minLongBanCount
+}
+
+func (starts *recentStarts) areSparse(now time.Duration) bool {
+	return now-starts.times[starts.oldestIndex] > minBanDuration
+}
+
+// getBanDuration returns the part of retryAfter that applies to all steps. A sparse series
+// gets one second for each rejection, until minLongBanCount calls have shown that it concerns the endpoint.
+func (series *rejectionSeries) getBanDuration(retryAfter time.Duration) time.Duration {
+	if series.isSparse && series.count < minLongBanCount {
+		return min(retryAfter, time.Duration(series.count)*time.Second)
+	}
+	return GetSharedRetryAfter(retryAfter, series.count)
 }
 
 // observeEnd reports whether the endpoint accepts no call.
-func (series *rejectionSeries) observeEnd(now time.Duration, end *admission.End) bool {
+func (series *rejectionSeries) observeEnd(now time.Duration, end *admission.End, starts *recentStarts) bool {
 	isRejected := end.Outcome == pb.Outcome_OUTCOME_REJECTED
 	switch {
 	case series.count == 0:
-		*series = rejectionSeries{firstTime: now}
+		*series = rejectionSeries{firstTime: now, isSparse: starts.areSparse(now)}
 	case end.StartTime < series.firstTime:
 	case isRejected || end.Outcome == pb.Outcome_OUTCOME_CANCELED:
 		series.pendingCount--

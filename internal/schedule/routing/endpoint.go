@@ -50,6 +50,7 @@ type Endpoint struct {
 	fixedLimit *fixedLimit
 	backoff    isolationBackoff
 	rejections rejectionSeries
+	starts     recentStarts
 	health
 }
 
@@ -63,6 +64,7 @@ func (endpoint *Endpoint) UpdateController(sendEvent func(admission.Controller))
 func (endpoint *Endpoint) ObserveStart(now time.Duration, start admission.Start) admission.Snapshot {
 	endpoint.ResponseGap.ObserveStart(now, start.RunningCount)
 	endpoint.rejections.pendingCount++
+	endpoint.starts.addStart(now)
 	snapshot := endpoint.controller.ObserveStart(now, start)
 	endpoint.limits = endpoint.controller.GetLimits()
 	return snapshot
@@ -74,8 +76,8 @@ func (endpoint *Endpoint) ObserveEnd(
 ) (needsHealthCheck bool) {
 	needsHealthCheck = endpoint.observeOutcome(now, end, callID, modelLatency)
 	end.RetryAfter = GetSharedRetryAfter(end.StepRetryAfter, endpoint.rejectionCount)
-	if endpoint.rejections.observeEnd(now, end) && end.StepRetryAfter > 0 {
-		end.AcceptsNoCall, end.RetryAfter = true, GetSharedRetryAfter(end.StepRetryAfter, endpoint.rejections.count)
+	if endpoint.rejections.observeEnd(now, end, &endpoint.starts) && end.StepRetryAfter > 0 {
+		end.AcceptsNoCall, end.RetryAfter = true, endpoint.rejections.getBanDuration(end.StepRetryAfter)
 	}
 	endpoint.controller.ObserveEnd(now, *end)
 	endpoint.limits = endpoint.controller.GetLimits()
