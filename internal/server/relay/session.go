@@ -66,7 +66,8 @@ func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleSer
 	session := &session{
 		upstream: upstream, id: upstream.lastSessionID.Add(1), stream: stream, end: end,
 		frames: newQueue[*pb.CoordinatorFrame](), startTime: time.Now(),
-		workerID: first.GetAnnouncement().GetWorkerId(), acceptsFragments: first.GetAnnouncement().GetAcceptsFragments(),
+		workerID:         first.GetAnnouncement().GetWorkerId(),
+		acceptsFragments: first.GetAnnouncement().GetAcceptsFragments(),
 	}
 	lateTime, _ := upstream.lateTimes.Get(session.workerID)
 	session.lateTime.Store(lateTime)
