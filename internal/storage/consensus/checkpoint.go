@@ -111,7 +111,7 @@ func (c *Core) replaceLostStateMachine() {
 	switch fetched := c.fetcher.fetched; {
 	case fetched == nil:
 		c.fetcher.requestReplacement()
-	case fetched.AppliedIndex < max(c.self.log.truncatedIndex, 1):
+	case fetched.AppliedIndex < max(c.self.log.truncatedIndex, 1), c.fetcher.hasMissedFounding():
 		c.fetcher.discard()
 	case c.fetcher.isWithinLog() && !c.applier.isFlushing:
 		c.stopRaft()
@@ -127,6 +127,13 @@ func (c *Core) replaceLostStateMachine() {
 func (f *checkpointFetcher) isWithinLog() bool {
 	index := f.fetched.AppliedIndex
 	return index <= f.self.log.lastIndex && f.self.log.getTerm(index) == f.fetched.History.FindTerm(index)
+}
+
+// hasMissedFounding reports whether a founding has replaced entries of the fetched checkpoint, which the log then never
+// reaches. Raft itself refuses such a checkpoint as a snapshot, since its configuration lacks the new Raft id.
+func (f *checkpointFetcher) hasMissedFounding() bool {
+	index := f.fetched.AppliedIndex
+	return pb.CountUpTo(f.self.log.history.Epochs, index) > pb.CountUpTo(f.fetched.History.Epochs, index)
 }
 
 func (f *checkpointFetcher) requestReplacement() {

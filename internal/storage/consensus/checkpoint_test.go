@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
 )
 
 // Node 2 had begun an election when it served the checkpoint, and failed before any peer saw its term.
@@ -31,4 +33,46 @@ func TestCheckpointFromATermWithoutALeaderIsReplacedByTheLeaders(t *testing.T) {
 	checkpoint.SourceTerm = term
 	follower.HandleFetched(&checkpoint)
 	require.True(t, group.commitEntry())
+}
+
+// fetchBeforeFounding gives node 3 a checkpoint with entries that the following founding from older disks loses.
+func fetchBeforeFounding(t *testing.T, isStateLost bool) (*scriptedGroup, *Checkpoint) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.cutLinks([2]uint64{1, 3}, [2]uint64{2, 3})
+	require.True(t, group.commitEntry())
+	leader, follower := group.replicas[1], group.replicas[3]
+	olderDisk := group.cloneDisk(leader.disk)
+	for range 20 {
+		require.True(t, group.commitEntry())
+	}
+	term, history := leader.DescribeLog()
+	checkpoint := &Checkpoint{AppliedIndex: leader.applier.appliedIndex, SourceTerm: term, History: history}
+	if isStateLost {
+		follower.HandleStateMachineLoss()
+	}
+	follower.HandleFetched(checkpoint)
+
+	clear(group.appliedTerms)
+	group.isDropped = func(message *pb.ReplicaMessage) bool { return message.To == 3 && message.Raft != nil }
+	group.restartAsCopy(1, olderDisk)
+	group.startEmpty(2)
+	require.True(t, group.commitEntry())
+	return group, checkpoint
+}
+
+func TestCheckpointFromBeforeAFoundingIsNotInstalledAfterIt(t *testing.T) {
+	group, checkpoint := fetchBeforeFounding(t, false)
+	leader, follower := group.findLeader(), group.replicas[3]
+	leader.HandleFlushed(leader.applier.appliedIndex)
+	leader.TruncateLog(leader.applier.appliedIndex)
+	group.cutLinks()
+	require.True(t, group.runUntil(5*ticksPerSecond, func() bool { return follower.fetcher.fetched == nil }))
+	require.Less(t, follower.self.commit, checkpoint.AppliedIndex)
+}
+
+func TestCheckpointBeyondAFoundingDoesNotBlockTheReplacementOfALostStateMachine(t *testing.T) {
+	group, _ := fetchBeforeFounding(t, true)
+	group.cutLinks()
+	fetcher := group.replicas[3].fetcher
+	require.True(t, group.runUntil(ticksPerSecond, func() bool { return fetcher.fetched == nil && fetcher.isFetching }))
 }
