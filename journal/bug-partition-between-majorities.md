@@ -15,9 +15,13 @@ over if it is silent for 1.5 s.
 
 **Cost.** During such a partition, every worker makes one offer a second for each missing leader, and one carries that leader's feeds.
 
-**What remains.** The worker must reach both servers directly.
-
 **Tests.** `TestRunAdvancesWhileTheMajoritiesOfTwoShardsArePartitioned`, `TestACallReachesAPartitionedLeaderThroughAWorker`, and the fault
 cases `majorities_on_both_sides`, which now requires progress, and `paused_tunnel_workers`.
 
-`TestRunAdvancesBetweenTwoMajoritiesIfTheWorkerNeedsARelay` shows what remains, and is expected to fail.
+## A worker that needs a relay
+
+At first the worker had to reach both leaders directly. Either end of a tunnel may now be any server that knows that leader, and relays to it.
+That alone did not help, since the worker kept an unreachable leader's last table for 12 s. It now requests all tables again before an offer,
+unless another worker has the tunnel, and when a path first needs a relay.
+
+Tests: `TestRunAdvancesBetweenTwoMajoritiesIfTheWorkerNeedsARelay` and `TestRunAdvancesBetweenTwoMajoritiesIfTheWorkerNeedsARelayToTheCoordinator`.

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -38,7 +37,15 @@ func TestRunAdvancesBetweenTwoMajoritiesIfTheWorkerNeedsARelay(t *testing.T) {
 	longtest.SkipIfShort(t)
 	c := startServers(t, cluster.Config{ServerCount: 7, ShardCount: 2})
 	hasAdvanced := c.runAcrossPartition(c.Servers[3:6]...)
-	require.True(knownbug.ExpectFailure(t), hasAdvanced, "step 5 was not called in 10 s of the partition")
+	require.True(t, hasAdvanced, "step 5 was not called in 10 s of the partition")
+}
+
+// The worker reaches the coordinator only through a follower of shard 0.
+func TestRunAdvancesBetweenTwoMajoritiesIfTheWorkerNeedsARelayToTheCoordinator(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c := startServers(t, cluster.Config{ServerCount: 6, ShardCount: 2})
+	coordinator, _ := c.FindReplicas(0)
+	require.True(t, c.runAcrossPartition(coordinator), "step 5 was not called in 10 s of the partition")
 }
 
 // runAcrossPartition separates the first three servers from the rest, and a new worker from unreachableServers.

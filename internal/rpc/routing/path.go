@@ -90,6 +90,9 @@ func (router *Router) startSearch(nodeID uint64) <-chan singleflight.Result {
 		if !ok {
 			return found, status.Errorf(codes.Unavailable, "node %d answers neither directly nor by relay", nodeID)
 		}
+		if previous, exists := router.getPath(nodeID); exists && !previous.isRelayed() && found.isRelayed() {
+			router.routes.revalidate() // The node's own table is probably stale.
+		}
 		router.paths.Store(nodeID, knownPath{found, time.Now()})
 		return found, nil
 	})

@@ -27,8 +27,9 @@ const (
 func (router *Router) addTarget(ctx context.Context, nodeID uint64) context.Context {
 	previous, _ := metadata.FromOutgoingContext(ctx)
 	return metadata.NewOutgoingContext(ctx, metadata.MD{
-		targetKey:  {strconv.FormatUint(nodeID, 10)},
-		visitedKey: append(previous[visitedKey], strconv.FormatUint(router.selfID, 10)),
+		targetKey:     {strconv.FormatUint(nodeID, 10)},
+		visitedKey:    append(previous[visitedKey], strconv.FormatUint(router.selfID, 10)),
+		tunnelNodeKey: previous[tunnelNodeKey],
 	})
 }
 
@@ -70,7 +71,9 @@ func (router *Router) getRelayTarget(ctx context.Context) (uint64, context.Conte
 	if slices.Contains(visited, self) {
 		return 0, nil, status.Errorf(codes.Unavailable, "the path from node %s to node %d has a loop", self, target)
 	}
-	return target, metadata.NewOutgoingContext(ctx, metadata.MD{visitedKey: visited}), nil
+	return target, metadata.NewOutgoingContext(ctx, metadata.MD{
+		visitedKey: visited, tunnelNodeKey: metadata.ValueFromIncomingContext(ctx, tunnelNodeKey),
+	}), nil
 }
 
 func (router *Router) relayUnary(

@@ -6,7 +6,9 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"outstep/internal/contexts"
 	"outstep/internal/rpc"
@@ -15,7 +17,11 @@ import (
 // tunnelInterval separates a worker's offers of a tunnel. It also precedes the first, and outlasts an election.
 const tunnelInterval = time.Second
 
-type tunnelEnds struct{ coordinator, leader *server }
+// tunnelEnds has the servers that a worker connects. Either may be a relay on the same side of the partition.
+type tunnelEnds struct {
+	coordinatorID       uint64
+	coordinator, leader *server
+}
 
 // listMissingLinks pairs the coordinator with each server that leads a shard for which the coordinator knows no leader.
 func (tables *watchedTables) listMissingLinks() map[tunnelEnds]bool {
@@ -25,26 +31,32 @@ func (tables *watchedTables) listMissingLinks() map[tunnelEnds]bool {
 	if coordinator == nil {
 		return nil
 	}
+	coordinatorID := tables.findNewestRoute(0).GetLeader()
 	for shard, route := range coordinator.table.GetShards() {
 		if route.HasLeader() {
 			continue
 		}
 		if leader := tables.findLeaderWatch(shard); leader != nil && leader != coordinator {
-			missing[tunnelEnds{coordinator.server, leader.server}] = true
+			missing[tunnelEnds{coordinatorID, coordinator.server, leader.server}] = true
 		}
 	}
 	return missing
 }
 
-// findLeaderWatch requires the mutex. It returns nil unless the shard's leader is streaming its table.
-func (tables *watchedTables) findLeaderWatch(shard int) *tableWatch {
+// findLeaderWatch requires the mutex. It returns the shard's leader if that is streaming its table, or else a server
+// that knows this leader, or nil.
+func (tables *watchedTables) findLeaderWatch(shard int) (relay *tableWatch) {
 	leader := tables.findNewestRoute(shard).GetLeader()
 	for _, watch := range tables.watches {
-		if leader != 0 && watch.table != nil && watch.server.nodeID.Load() == leader {
+		switch {
+		case leader == 0 || watch.table == nil || watch.table.GetClusterId() != tables.clusterID.Load():
+		case watch.server.nodeID.Load() == leader:
 			return watch
+		case relay == nil && getRoute(watch.table, shard).GetLeader() == leader:
+			relay = watch
 		}
 	}
-	return nil
+	return relay
 }
 
 func (tables *watchedTables) offerTunnels(ctx context.Context) {
@@ -60,42 +72,47 @@ func (tables *watchedTables) offerTunnels(ctx context.Context) {
 		}
 		for ends := range missing {
 			if offers[ends] == nil {
-				offers[ends] = ends.startOffers(ctx)
+				offers[ends] = ends.startOffers(ctx, tables.revalidate)
 			}
 		}
 		contexts.Receive(ctx, changed)
 	}
 }
 
-func (ends tunnelEnds) startOffers(ctx context.Context) context.CancelFunc {
+func (ends tunnelEnds) startOffers(ctx context.Context, revalidateTables func()) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		for contexts.Sleep(ctx, tunnelInterval) {
-			ends.carryTunnel(ctx)
+		for err := error(nil); contexts.Sleep(ctx, tunnelInterval); err = ends.carryTunnel(ctx) {
+			if status.Code(err) != codes.AlreadyExists {
+				revalidateTables() // An end may have become unreachable, so that a relay must replace it.
+			}
 		}
 	}()
 	return cancel
 }
 
-// carryTunnel reports no error, because all workers but one are refused. Only that one dials the leader.
-func (ends tunnelEnds) carryTunnel(ctx context.Context) {
+// carryTunnel returns codes.AlreadyExists to all workers but one. Only that one dials the leader.
+func (ends tunnelEnds) carryTunnel(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := rpc.NewTunnelServiceClient(ends.coordinator.connection).OpenTunnel(
-		metadata.AppendToOutgoingContext(ctx, tunnelNodeKey, strconv.FormatUint(ends.leader.nodeID.Load(), 10)))
+		metadata.AppendToOutgoingContext(ctx, tunnelNodeKey, strconv.FormatUint(ends.leader.nodeID.Load(), 10),
+			targetKey, strconv.FormatUint(ends.coordinatorID, 10)))
 	if err != nil {
-		return
+		return err
 	}
 	firstChunk, err := stream.Recv()
 	if err != nil {
-		return
+		return err
 	}
 	socket, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", ends.leader.address)
 	if err != nil {
-		return
+		return err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	if _, err := socket.Write(firstChunk.Value); err == nil {
-		copyTunnelBytes(stream, socket)
+	if _, err := socket.Write(firstChunk.Value); err != nil {
+		return err
 	}
+	copyTunnelBytes(stream, socket)
+	return nil
 }
