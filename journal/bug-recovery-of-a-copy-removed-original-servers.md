@@ -43,3 +43,9 @@ at new addresses now count. A server also refuses a report whose relocated recov
 
 A member whose address had been cleared got no notice after its decommission, as the same tester showed. It now gets the uncertain kind,
 at the address that it last reported. Test: `TestAServerWhoseAddressWasClearedStillGetsItsRemovalNotice`.
+
+## Removed servers did not exit
+
+The uncertain notice was itself a regression: a removed server answered 503 forever, where it used to exit. It now exits with status 1 once
+notices have arrived for 5 s and it has heard no survivor. Its directory stays usable. Cost: such a server of an original needs a
+restart if all copied servers were down meanwhile. Test: `TestAServerThatMovedSurvivorsRemovedExitsButCanStartAgain`.

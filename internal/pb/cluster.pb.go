@@ -302,8 +302,10 @@ type Server struct {
 	ReportedAddress string `protobuf:"bytes,5,opt,name=reported_address,json=reportedAddress,proto3" json:"reported_address,omitempty"`
 	// It was removed by servers at new addresses, which may be copies of servers that still run with it.
 	MayServeOriginal bool `protobuf:"varint,6,opt,name=may_serve_original,json=mayServeOriginal,proto3" json:"may_serve_original,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The address that it reported when it took part in the latest recovery. Its original, if any, has another.
+	RecoveryAddress string `protobuf:"bytes,7,opt,name=recovery_address,json=recoveryAddress,proto3" json:"recovery_address,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
@@ -376,6 +378,13 @@ func (x *Server) GetMayServeOriginal() bool {
 		return x.MayServeOriginal
 	}
 	return false
+}
+
+func (x *Server) GetRecoveryAddress() string {
+	if x != nil {
+		return x.RecoveryAddress
+	}
+	return ""
 }
 
 type ShardPlacement struct {
@@ -946,14 +955,15 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\aservers\x18\a \x03(\v2\x12.outstep.v1.ServerR\aservers\x122\n" +
 	"\x06shards\x18\b \x03(\v2\x1a.outstep.v1.ShardPlacementR\x06shards\x12#\n" +
 	"\rrequest_count\x18\t \x01(\x04R\frequestCount\"\x0f\n" +
-	"\rUnusedCatalog\"\xce\x01\n" +
+	"\rUnusedCatalog\"\xf9\x01\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12-\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.outstep.v1.ServerStateR\x05state\x12)\n" +
 	"\x10reported_address\x18\x05 \x01(\tR\x0freportedAddress\x12,\n" +
-	"\x12may_serve_original\x18\x06 \x01(\bR\x10mayServeOriginal\"\x99\x01\n" +
+	"\x12may_serve_original\x18\x06 \x01(\bR\x10mayServeOriginal\x12)\n" +
+	"\x10recovery_address\x18\a \x01(\tR\x0frecoveryAddress\"\x99\x01\n" +
 	"\x0eShardPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12*\n" +
 	"\x11previous_node_ids\x18\x02 \x03(\x04R\x0fpreviousNodeIds\x12\x18\n" +

@@ -130,8 +130,10 @@ type NodeReport struct {
 	StaleNodeIds []uint64 `protobuf:"varint,16,rep,packed,name=stale_node_ids,json=staleNodeIds,proto3" json:"stale_node_ids,omitempty"`
 	// As in NodeRecord.
 	RelocatedSurvivorIds []uint64 `protobuf:"varint,17,rep,packed,name=relocated_survivor_ids,json=relocatedSurvivorIds,proto3" json:"relocated_survivor_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// As in NodeRecord. A sender without a map waits for these servers instead of creating a cluster.
+	EarlierServerIds []uint64 `protobuf:"varint,18,rep,packed,name=earlier_server_ids,json=earlierServerIds,proto3" json:"earlier_server_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -255,6 +257,13 @@ func (x *NodeReport) GetRelocatedSurvivorIds() []uint64 {
 	return nil
 }
 
+func (x *NodeReport) GetEarlierServerIds() []uint64 {
+	if x != nil {
+		return x.EarlierServerIds
+	}
+	return nil
+}
+
 // OlderCluster describes a cluster that had the founders of this one as its servers.
 type OlderCluster struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -335,8 +344,10 @@ type NodeRecord struct {
 	IsFounder bool `protobuf:"varint,7,opt,name=is_founder,json=isFounder,proto3" json:"is_founder,omitempty"`
 	// The survivors of a recovery at new addresses that has removed this server. It serves only once it hears one.
 	RelocatedSurvivorIds []uint64 `protobuf:"varint,8,rep,packed,name=relocated_survivor_ids,json=relocatedSurvivorIds,proto3" json:"relocated_survivor_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The servers, outside the map, of another cluster to which this one's founders may have belonged. Ascending.
+	EarlierServerIds []uint64 `protobuf:"varint,9,rep,packed,name=earlier_server_ids,json=earlierServerIds,proto3" json:"earlier_server_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -425,6 +436,13 @@ func (x *NodeRecord) GetRelocatedSurvivorIds() []uint64 {
 	return nil
 }
 
+func (x *NodeRecord) GetEarlierServerIds() []uint64 {
+	if x != nil {
+		return x.EarlierServerIds
+	}
+	return nil
+}
+
 var File_outstep_v1_node_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_node_proto_rawDesc = "" +
@@ -436,7 +454,7 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\x05R\x05shard\x12\x18\n" +
-	"\apadding\x18\a \x01(\fR\apaddingJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xff\x05\n" +
+	"\apadding\x18\a \x01(\fR\apaddingJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xad\x06\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
 	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +
@@ -453,7 +471,8 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\tholds_run\x18\x0e \x01(\bR\bholdsRun\x12!\n" +
 	"\foutsider_ids\x18\x0f \x03(\x04R\voutsiderIds\x12$\n" +
 	"\x0estale_node_ids\x18\x10 \x03(\x04R\fstaleNodeIds\x124\n" +
-	"\x16relocated_survivor_ids\x18\x11 \x03(\x04R\x14relocatedSurvivorIds\x1aQ\n" +
+	"\x16relocated_survivor_ids\x18\x11 \x03(\x04R\x14relocatedSurvivorIds\x12,\n" +
+	"\x12earlier_server_ids\x18\x12 \x03(\x04R\x10earlierServerIds\x1aQ\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.ShardRouteR\x05value:\x028\x01\x1a<\n" +
@@ -465,7 +484,7 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\x03 \x01(\bR\thasLeader\"\xd2\x02\n" +
+	"has_leader\x18\x03 \x01(\bR\thasLeader\"\x80\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x121\n" +
@@ -477,7 +496,8 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\x03map\x18\x06 \x01(\v2\x16.outstep.v1.ClusterMapR\x03map\x12\x1d\n" +
 	"\n" +
 	"is_founder\x18\a \x01(\bR\tisFounder\x124\n" +
-	"\x16relocated_survivor_ids\x18\b \x03(\x04R\x14relocatedSurvivorIdsB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x16relocated_survivor_ids\x18\b \x03(\x04R\x14relocatedSurvivorIds\x12,\n" +
+	"\x12earlier_server_ids\x18\t \x03(\x04R\x10earlierServerIdsB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_node_proto_rawDescOnce sync.Once

@@ -1535,9 +1535,11 @@ type ClusterEvidence struct {
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	ServerIds []uint64               `protobuf:"varint,2,rep,packed,name=server_ids,json=serverIds,proto3" json:"server_ids,omitempty"`
 	// By shard.
-	Commits       map[int32]*LogPosition `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Commits map[int32]*LogPosition `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in Routing.
+	FormerAddresses []string `protobuf:"bytes,4,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterEvidence) Reset() {
@@ -1587,6 +1589,13 @@ func (x *ClusterEvidence) GetServerIds() []uint64 {
 func (x *ClusterEvidence) GetCommits() map[int32]*LogPosition {
 	if x != nil {
 		return x.Commits
+	}
+	return nil
+}
+
+func (x *ClusterEvidence) GetFormerAddresses() []string {
+	if x != nil {
+		return x.FormerAddresses
 	}
 	return nil
 }
@@ -1900,13 +1909,14 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.outstep.v1.LogPositionR\x05value:\x028\x01J\x04\b\x03\x10\x04R\x05epoch\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe8\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x93\x02\n" +
 	"\x0fClusterEvidence\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"server_ids\x18\x02 \x03(\x04R\tserverIds\x12B\n" +
-	"\acommits\x18\x03 \x03(\v2(.outstep.v1.ClusterEvidence.CommitsEntryR\acommits\x1aS\n" +
+	"\acommits\x18\x03 \x03(\v2(.outstep.v1.ClusterEvidence.CommitsEntryR\acommits\x12)\n" +
+	"\x10former_addresses\x18\x04 \x03(\tR\x0fformerAddresses\x1aS\n" +
 	"\fCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.outstep.v1.LogPositionR\x05value:\x028\x01\"\xbb\x01\n" +

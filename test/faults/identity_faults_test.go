@@ -119,19 +119,16 @@ func rejoinOlderCluster(h *harness, founders []*cluster.Process) {
 	killServers(h, h.Servers[3])
 }
 
-// keepNewerRun tests the remedy for a known bug: a second cluster with a run denies the original's. So the readers name
-// their cluster while that one serves.
+// keepNewerRun submits a run to the second cluster, which must still not deny the original's.
 func keepNewerRun(h *harness, founders []*cluster.Process) {
-	h.observer.SetClusterID(fetchClusterID(h.Servers[3]))
-	h.requireProgress() // Earlier requests end meanwhile.
 	scenarioPath := filepath.Join(h.directory, "newer.yaml")
 	require.NoError(h.t, os.WriteFile(scenarioPath, stubScenario, 0o600))
 	output, err := exec.Command(h.binary.getPath(h.t), "submit", scenarioPath, "--run-id", "newer",
 		"--set", "model.url="+cluster.ModelURL, "--servers", founders[0].GetAddress()).CombinedOutput()
 	require.NoError(h.t, err, "%s", output)
+	h.requireProgress()
 
 	reconnectClusters(h, founders)
-	h.observer.SetClusterID("")
 	time.Sleep(4 * time.Second) // Without a run, the servers would have left by now.
 	for _, founder := range founders {
 		statusCode, body := founder.FetchPath("/v1/runs/newer")
@@ -143,7 +140,6 @@ func keepNewerRun(h *harness, founders []*cluster.Process) {
 
 	// Both instructions of that message must work.
 	h.allowOneDuplicatePerAgent()
-	h.observer.SetClusterID(fetchClusterID(h.Servers[3]))
 	h.recordOutageUntilProgress(func() {
 		cluster.Kill(h.Servers[3:]...)
 		h.WaitUntil("the second cluster serves its run again", func() bool {
@@ -156,7 +152,6 @@ func keepNewerRun(h *harness, founders []*cluster.Process) {
 		replaceDisks(h, founder)
 		h.WaitUntil(founder.Name+" is ready", founder.IsReady)
 	}
-	h.observer.SetClusterID("")
 }
 
 func emptyRetiredServers(h *harness) {

@@ -42,3 +42,12 @@ func TestAFrozenServerDropsAnAbandonedMembershipChange(t *testing.T) {
 	c.runCommand("cluster", "set-replicas", "3") // It follows every pending change.
 	require.NotRegexp(t, "decommissioning|removed", c.waitForBody(frozen, "/v1/cluster/health"))
 }
+
+func TestDecommissionReturnsDespiteABrokenLinkBetweenTheCoordinatorAndTheOnlyTarget(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c := startServers(t, cluster.Config{ServerCount: 4})
+	c.WaitUntilSettled()
+	leader, followers := c.FindReplicas(0)
+	c.Partition(leader, c.Servers[3])
+	c.runCommand("cluster", "decommission", fmt.Sprint(followers[0].ID))
+}

@@ -132,6 +132,14 @@ func (directory *Directory) ListServerIDs() (ids []uint64) {
 	return ids
 }
 
+// ListFormerAddresses returns the addresses of the removed servers in the chosen cluster's newest list.
+func (directory *Directory) ListFormerAddresses() []string {
+	if directory.newest == nil {
+		return nil
+	}
+	return directory.newest.FormerAddresses
+}
+
 // getLocalPort returns "" unless address names the machine of whoever dials it.
 func getLocalPort(address string) string {
 	host, port, _ := net.SplitHostPort(address) // port is empty after an error

@@ -33,7 +33,7 @@ func (tables *watchedTables) buildEvidence() *pb.ClusterEvidence {
 	defer tables.mutex.Unlock()
 	return &pb.ClusterEvidence{
 		ClusterId: tables.clusterID.Load(), ServerIds: tables.directory.ListServerIDs(),
-		Commits: maps.Clone(tables.commits),
+		Commits: maps.Clone(tables.commits), FormerAddresses: tables.directory.ListFormerAddresses(),
 	}
 }
 

@@ -20,6 +20,8 @@ type Identity struct {
 	ClusterID uint64
 	// Refusal, unless nil, is the reason why the server has stopped serving its cluster.
 	Refusal error
+	// EarlierServerIDs has the servers of another cluster, of which this one may be the emptied founders.
+	EarlierServerIDs []uint64
 }
 
 // CheckCluster returns an error unless the server may answer a request whose ClusterKey header has the value

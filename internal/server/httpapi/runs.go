@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -48,15 +50,29 @@ func (handler *handler) bindRunLookup(serve serveRunFunc, readsContent bool) ser
 			return newError(api.CodeUnavailable, "this cluster has never held a run; if run %q was submitted, "+
 				"these servers have restarted on empty disks, and wait for the other servers of its cluster", name)
 		}
-		if err != nil {
-			return err
-		}
-		if uid != "" && uid != getUID(run).String() {
-			return newError(api.CodeNotFound,
+		if err == nil && uid != "" && uid != getUID(run).String() {
+			err = status.Errorf(codes.NotFound,
 				"run %q with uid %.20q was deleted; the id now belongs to another submission", name, uid)
+		}
+		if err != nil {
+			return handler.qualifyNotFound(request, name, err)
 		}
 		return serve(writer, request, run)
 	}
+}
+
+// qualifyNotFound returns lookupErr, unless that denies a run which the cluster of EarlierServerIDs may have.
+func (handler *handler) qualifyNotFound(request *http.Request, name string, lookupErr error) error {
+	identity := handler.GetIdentity()
+	if status.Code(lookupErr) != codes.NotFound || len(identity.EarlierServerIDs) == 0 {
+		return lookupErr
+	}
+	message := fmt.Sprintf("the requested run %q does not exist in this cluster, which may consist of emptied "+
+		"servers of another; ask servers %v of that one", name, identity.EarlierServerIDs)
+	if request.Header.Get(transport.ClusterKey) != "" {
+		return newError(api.CodeNotFound, "%s", message)
+	}
+	return newError(api.CodeUnavailable, "%s, or send Outstep-Cluster: %d", message, identity.ClusterID)
 }
 
 // mayBeSecondCluster reports whether a lookup has failed in a cluster that cannot rule out that its servers were

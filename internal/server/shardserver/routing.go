@@ -17,7 +17,7 @@ const (
 )
 
 func (server *server) WatchRouting(evidence *pb.ClusterEvidence, stream rpc.ShardService_WatchRoutingServer) error {
-	server.host.HandleEvidence(evidence)
+	server.host.HandleEvidence(stream.Context(), evidence)
 	var sent *pb.Routing
 	var ticks <-chan time.Time
 	witnessSlots := server.witnessSlots

@@ -81,6 +81,8 @@ type Placement struct {
 	IsFoundingDelayed bool
 	// WitnessedCommit, unless nil, is an entry that a worker knows to be committed.
 	WitnessedCommit *pb.LogPosition
+	// UnlinkedNodes lack a network link that a leader needs for a pending move, so they hand over to another of Nodes.
+	UnlinkedNodes []uint64
 }
 
 func (p Placement) isKnown() bool {
@@ -94,6 +96,10 @@ func (p Placement) isContradictedBy(last position) bool {
 
 func (p Placement) includes(nodeID uint64) bool {
 	return slices.Contains(p.Nodes, nodeID)
+}
+
+func (p Placement) isUnlinked(nodeID uint64) bool {
+	return slices.Contains(p.UnlinkedNodes, nodeID)
 }
 
 // getRank orders nodes by their preference as leader, from 0. Those that are not desired come last.

@@ -152,13 +152,26 @@ func (h *handoverPolicy) isSlow(successors []*peer) bool {
 		fasterCount >= min(len(successors), getQuorum(len(h.self.configuration.Members)))
 }
 
+// findLinkedSuccessor returns nil unless this leader blocks a move that one of successors would not.
+func (h *handoverPolicy) findLinkedSuccessor(successors []*peer) *peer {
+	placement := h.self.placement
+	for _, successor := range successors {
+		if placement.isUnlinked(h.self.nodeID) && !placement.isUnlinked(successor.nodeID) &&
+			placement.includes(successor.nodeID) && !successor.status.WasSlow {
+			return successor
+		}
+	}
+	return nil
+}
+
 func (h *handoverPolicy) considerHandover() {
 	successors := h.listSuccessors()
+	linked := h.findLinkedSuccessor(successors)
 	shouldRebalance := h.isRebalancing && len(successors) > 0 && h.self.placement.isKnown() &&
-		successors[0].nodeID == h.self.placement.Nodes[0] &&
+		successors[0].nodeID == h.self.placement.Nodes[0] && !h.self.placement.isUnlinked(successors[0].nodeID) &&
 		!successors[0].status.WasSlow && !isMuchSlower(successors[0].getStorageDelay(), h.storageDelay)
 	h.slowTicks = advanceTimer(h.slowTicks, h.isSlow(successors))
-	h.rebalanceTicks = advanceTimer(h.rebalanceTicks, shouldRebalance)
+	h.rebalanceTicks = advanceTimer(h.rebalanceTicks, shouldRebalance || linked != nil)
 
 	switch {
 	case len(successors) == 0 || h.isTransferring():
@@ -172,6 +185,8 @@ func (h *handoverPolicy) considerHandover() {
 			h.nextOverrideTick = h.slowUntilTick
 		}
 		h.transferLeadership(successors[0], "storage is slow")
+	case h.rebalanceTicks >= rebalanceTimeoutTicks && linked != nil:
+		h.transferLeadership(linked, "there is no link to the target of a move")
 	case h.rebalanceTicks >= rebalanceTimeoutTicks:
 		h.transferLeadership(successors[0], "the preferred leader is back")
 	}

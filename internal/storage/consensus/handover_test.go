@@ -55,3 +55,18 @@ func TestLeaderHandsOverOnlyIfItsBusyCPUDoesNotExplainTheDelay(t *testing.T) {
 	group.findLeader().SetSchedulingDelay(20 * time.Millisecond)
 	require.True(t, group.delayLeaderWrites())
 }
+
+func TestLeaderWithoutALinkToTheTargetOfAMoveHandsOverUntilTheMoveEnds(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.startEmpty(4)
+	for _, replica := range group.listRunning() {
+		replica.handover.isRebalancing = true
+	}
+	group.cutLinks([2]uint64{1, 4})
+	group.replicas[4].isDiskStalled = true
+	group.setPlacement(Placement{Nodes: []uint64{1, 2, 4}, UnlinkedNodes: []uint64{1}})
+	require.True(t, group.runUntil(2*rebalanceTimeoutTicks, group.replicas[2].isLeading))
+	require.False(t, group.runUntil(3*rebalanceTimeoutTicks, group.replicas[1].isLeading))
+	group.replicas[4].isDiskStalled = false
+	group.requireSettled()
+}

@@ -7,21 +7,48 @@ import (
 	"outstep/internal/storage/consensus"
 )
 
-// IsServerReady reports whether a server has joined, its disk responds, and each replica that the cluster relies on it
-// for is ready. Replicas that are moving in or out do not count, so a move takes no server out of a load balancer.
+// IsServerReady reports whether a server has joined, hears a peer, its disk responds, and each replica that its map
+// relies on it for is ready. Those that are moving in or out do not count, so a move takes no server out of a load
+// balancer. The map can be trusted for this only once State.MayLackReplicas is false.
 func IsServerReady(report *pb.NodeReport, id uint64, isReplicaReady func(shard int) bool) bool {
 	for index, shard := range report.Map.GetShards() {
 		if slices.Contains(shard.NodeIds, id) && !isJoining(shard, id) && !isReplicaReady(index) {
 			return false
 		}
 	}
-	return IsMember(report.Map, id) && IsDiskResponsive(report.Server)
+	return IsMember(report.Map, id) && IsDiskResponsive(report.Server) && len(report.HeardNodeIds) > 0
+}
+
+// updateReadiness completes own, which has not been published yet.
+func (c *Core) updateReadiness(own *pb.NodeReport, replicas map[int]Replica) {
+	if c.mayLackReplicas && c.clusterMap != nil {
+		c.mayLackReplicas = false
+		for index := range c.clusterMap.Shards {
+			c.mayLackReplicas = c.mayLackReplicas || !replicas[index].IsReady && c.mayMissLocalReplica(index)
+		}
+	}
+	own.Server.IsReady = !c.mayLackReplicas &&
+		IsServerReady(own, c.config.NodeID, func(shard int) bool { return replicas[shard].IsReady })
+}
+
+// mayMissLocalReplica reports whether the shard may have lost a voter with this server's disk. Only its leader can
+// tell: the map may be stale, and does not show which end of a move votes.
+func (c *Core) mayMissLocalReplica(index int) bool {
+	shard, route, id := c.clusterMap.Shards[index], c.getRoute(index), c.config.NodeID
+	requiredCount := len(shard.NodeIds)
+	if isMoving(shard) {
+		requiredCount = min(requiredCount, len(shard.PreviousNodeIds))
+	}
+	if slices.Contains(route.GetVoters(), id) {
+		requiredCount++
+	}
+	return !route.GetIsFromLeader() || slices.Contains(route.Replicas, id) && len(route.Voters) < requiredCount
 }
 
 func (c *Core) assignReplicas(replicas map[int]Replica) (placements map[int]consensus.Placement, required []int) {
 	placements = map[int]consensus.Placement{}
 	var removedIDs []uint64
-	hasAllReports, unmappedIDs := true, c.ListUnmappedIDs()
+	hasAllReports, unmappedIDs, links := true, c.ListUnmappedIDs(), c.findBrokenLinks()
 	for _, server := range c.clusterMap.GetServers() {
 		if isRemoved(server) {
 			removedIDs = append(removedIDs, server.Id)
@@ -41,6 +68,7 @@ func (c *Core) assignReplicas(replicas map[int]Replica) (placements map[int]cons
 			PossibleHolders:   c.listPossibleHolders(index, unmappedIDs),
 			IsFoundingDelayed: hasExisted && c.uptime < c.config.FoundingDelay,
 			WitnessedCommit:   c.evidence.commits[clusterShard{c.clusterMap.ClusterId, index}],
+			UnlinkedNodes:     c.listUnlinkedNodes(index, links),
 		}
 	}
 	return placements, required

@@ -102,6 +102,13 @@ func (c *testCluster) startNodes(ids ...uint64) {
 	}
 }
 
+func (c *testCluster) restartEmpty(ids ...uint64) {
+	for _, id := range ids {
+		c.nodes[id].record = nil
+	}
+	c.startNodes(ids...)
+}
+
 func (c *testCluster) stopNodes(ids ...uint64) {
 	for _, id := range ids {
 		c.nodes[id].core, c.nodes[id].state = nil, nil
@@ -166,7 +173,7 @@ func (c *testCluster) updateNode(id uint64, ids []uint64) {
 	report := node.state.Report
 	node.record = &pb.NodeRecord{
 		NodeId: id, Map: report.Map, BootstrappedShards: report.BootstrappedShards, IsFounder: report.IsFounder,
-		RelocatedSurvivorIds: report.RelocatedSurvivorIds,
+		RelocatedSurvivorIds: report.RelocatedSurvivorIds, EarlierServerIds: report.EarlierServerIds,
 	}
 }
 
@@ -198,7 +205,14 @@ func (c *testCluster) advanceGroup(shard int) {
 		group.leader = running[0]
 		group.electionCount++
 	default:
-		c.changeConfiguration(group, c.nodes[group.leader].state.Placements[shard].Nodes)
+		assigned := c.nodes[group.leader].state.Placements[shard]
+		linked := subtractIDs(running, assigned.UnlinkedNodes)
+		if len(linked) > 0 && !slices.Contains(linked, group.leader) {
+			group.leader = linked[0]
+			group.electionCount++
+			return
+		}
+		c.changeConfiguration(group, assigned.Nodes)
 	}
 }
 

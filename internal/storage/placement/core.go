@@ -92,8 +92,8 @@ type State struct {
 	RemovedAddresses map[uint64]string
 	// OlderCluster, unless nil, has recently contacted a founder of this cluster.
 	OlderCluster *pb.OlderCluster
-	// EarlierServerIDs has the servers, known only to workers, for which this one waits instead of creating a cluster.
-	EarlierServerIDs []uint64
+	// MayLackReplicas holds from a start on an empty directory until no shard misses what that may have stored.
+	MayLackReplicas bool
 	// Refusal, unless nil, is the answer to every request, because OlderCluster supersedes this one.
 	Refusal error
 	// RequiredShards lists the replicas to create, unless they exist. A replica is deleted only when its own status
@@ -121,6 +121,9 @@ type Core struct {
 	isFounder    bool
 	supersession supersession
 	evidence     workerEvidence
+	// earlierServerIDs is as in pb.NodeRecord, and mayLackReplicas as in State.
+	earlierServerIDs []uint64
+	mayLackReplicas  bool
 
 	relocatedRecovery relocatedRecovery
 
@@ -144,7 +147,9 @@ func New(config Config, record *pb.NodeRecord) (*Core, error) {
 		clusterMap: record.GetMap(), bootstrappedShards: record.GetBootstrappedShards(),
 		isFounder: record.GetIsFounder(), reports: map[uint64]*pb.NodeReport{},
 		outsiders: map[uint64]outsiderContact{},
-		evidence:  workerEvidence{map[uint64][]uint64{}, map[clusterShard]*pb.LogPosition{}},
+		evidence:  newWorkerEvidence(),
+
+		earlierServerIDs: record.GetEarlierServerIds(), mayLackReplicas: record.GetMap() == nil,
 	}
 	c.relocatedRecovery.survivorIDs = record.GetRelocatedSurvivorIds()
 	if c.clusterMap == nil && record.GetLayout() != nil {
@@ -179,6 +184,8 @@ func (c *Core) Update(input Input) *State {
 	own := c.buildReport(input)
 	c.reports[c.config.NodeID], c.bootstrappedShards = own, own.BootstrappedShards
 	c.updateLiveness(elapsed)
+	c.updateReadiness(own, input.Replicas)
+	c.updateEarlierServers(own)
 	c.dropObsoleteEvidence()
 
 	state := &State{Report: own, Routing: c.buildRouting(), Addresses: c.listAddresses(), Err: c.stopCause}
@@ -186,7 +193,7 @@ func (c *Core) Update(input Input) *State {
 	state.DiskState = classifyDisk(own.Server.IsDiskHung, input.DiskDelays)
 	state.ExpectedReplicaCount = max(len(state.Placements), c.getEvenShare())
 	state.RemovedAddresses = c.listRemovedAddresses()
-	state.EarlierServerIDs = c.listEarlierServerIDs()
+	state.MayLackReplicas = c.mayLackReplicas
 	c.updateSupersession(state, input.HoldsRun, elapsed)
 	c.applyRelocatedRecovery(state)
 	return state

@@ -9,9 +9,14 @@ import (
 // Emptied disks and block-level snapshots cannot show what they have lost, but a worker that has outlived them knows
 // some of it. Its evidence only makes this server wait for others, and is dropped once the shards have leaders.
 type workerEvidence struct {
-	// serverIDs and commits are keyed by cluster id, because an empty server has yet to learn its own.
-	serverIDs map[uint64][]uint64
-	commits   map[clusterShard]*pb.LogPosition
+	// The keys have the cluster id, because an empty server has yet to learn its own.
+	serverIDs       map[uint64][]uint64
+	formerAddresses map[uint64][]string
+	commits         map[clusterShard]*pb.LogPosition
+}
+
+func newWorkerEvidence() workerEvidence {
+	return workerEvidence{map[uint64][]uint64{}, map[uint64][]string{}, map[clusterShard]*pb.LogPosition{}}
 }
 
 type clusterShard struct {
@@ -23,6 +28,8 @@ type clusterShard struct {
 func (c *Core) HandleEvidence(evidence *pb.ClusterEvidence) {
 	clusterID := evidence.GetClusterId()
 	c.evidence.serverIDs[clusterID] = sortUnion(c.evidence.serverIDs[clusterID], evidence.GetServerIds())
+	c.evidence.formerAddresses[clusterID] = sortUnion(
+		c.evidence.formerAddresses[clusterID], evidence.GetFormerAddresses())
 	for shard, commit := range evidence.GetCommits() {
 		key := clusterShard{clusterID, int(shard)}
 		if c.evidence.commits[key].IsBefore(commit) {
@@ -43,14 +50,44 @@ func (c *Core) dropObsoleteEvidence() {
 	}
 	if hasAllLeaders {
 		clear(c.evidence.serverIDs)
+		clear(c.evidence.formerAddresses)
 	}
 }
 
-// listEarlierServerIDs returns the servers that workers know and the command line lacks. Those may hold the cluster to
-// which this empty server belongs, so it creates none.
-func (c *Core) listEarlierServerIDs() (nodeIDs []uint64) {
-	for _, knownIDs := range c.evidence.serverIDs {
-		nodeIDs = sortUnion(nodeIDs, knownIDs)
+// listWitnessedServers returns the servers that workers of other clusters know, and that the command line lacks.
+func (c *Core) listWitnessedServers() (nodeIDs []uint64) {
+	for clusterID, knownIDs := range c.evidence.serverIDs {
+		if clusterID != c.clusterMap.GetClusterId() {
+			nodeIDs = sortUnion(nodeIDs, knownIDs)
+		}
 	}
 	return slices.DeleteFunc(nodeIDs, func(id uint64) bool { return slices.Contains(c.layout.NodeIds, id) })
+}
+
+// updateEarlierServers sets the EarlierServerIds of own, which has not been published yet. Those servers may hold the
+// cluster to which this one belonged before its disk was emptied. If the evidence comes too late to prevent a second
+// cluster, all its servers store the ids, so that they never deny a run which they may merely lack.
+func (c *Core) updateEarlierServers(own *pb.NodeReport) {
+	if c.clusterMap == nil {
+		own.EarlierServerIds = c.listWitnessedServers()
+		return
+	}
+	nodeIDs := sortUnion(c.earlierServerIDs, c.supersession.direct.GetNodeIds())
+	if c.isFounder {
+		nodeIDs = sortUnion(nodeIDs, c.listWitnessedServers())
+	}
+	for _, report := range c.reports {
+		if report.GetMap() != nil {
+			nodeIDs = sortUnion(nodeIDs, report.EarlierServerIds)
+		}
+	}
+	c.earlierServerIDs = slices.DeleteFunc(nodeIDs, func(id uint64) bool { return findServer(c.clusterMap, id) != nil })
+	own.EarlierServerIds = c.earlierServerIDs
+}
+
+// isRemovalWitnessed reports whether a worker has seen a map in which this member is removed. Workers know only the
+// addresses of removed servers, so an address that an earlier server had proves nothing.
+func (c *Core) isRemovalWitnessed(member *pb.Server) bool {
+	return slices.Contains(c.evidence.formerAddresses[c.clusterMap.ClusterId], member.Address) &&
+		!slices.Contains(listFormerAddresses(c.clusterMap), member.Address)
 }

@@ -128,3 +128,40 @@ func TestCore_TheLastServerRejoinsWhileItsFormerPeersContactIt(t *testing.T) {
 	}
 	require.ErrorIs(t, newer.nodes[1].state.Err, ErrRejoin)
 }
+
+func TestEveryServerOfASecondClusterKeepsLateEvidenceOfTheOriginal(t *testing.T) {
+	older := startGrownCluster(t, 4)
+	older.stopNodes(1, 2, 3)
+	older.advanceTime(ReportTimeout)
+	for source, sendEvidence := range map[string]func(*testCluster){
+		"server": func(c *testCluster) { require.Error(t, c.receiveReport(2, older, 4)) },
+		"worker": func(c *testCluster) {
+			c.nodes[2].core.HandleEvidence(
+				&pb.ClusterEvidence{ClusterId: older.stored.ClusterId, ServerIds: listNodeIDs(4)})
+		},
+	} {
+		c := startGrownCluster(t, 5)
+		c.nodes[1].input.HoldsRun = true
+		c.nodes[1].core.HandleEvidence(&pb.ClusterEvidence{ClusterId: c.stored.ClusterId, ServerIds: []uint64{6}})
+		sendEvidence(c)
+		c.advanceTime(2 * olderClusterLifetime)
+		c.startNodes(1, 2, 3, 5)
+		for _, node := range c.nodes {
+			require.Equal(t, []uint64{4}, node.state.Report.EarlierServerIds, source)
+		}
+		c.advanceTime(ReportTimeout)
+		require.NoError(t, c.commitMap(makeAddition(4)))
+		c.advanceTime(ReportTimeout)
+		require.Empty(t, c.nodes[5].state.Report.EarlierServerIds, source)
+	}
+}
+
+func TestEvidenceAtAnyEmptyServerPreventsASecondCluster(t *testing.T) {
+	c := startCluster(t, 3, 1, 3)
+	c.restartEmpty(1, 2, 3)
+	c.groups[0], c.stored = &testGroup{}, nil
+	c.nodes[3].core.HandleEvidence(&pb.ClusterEvidence{ClusterId: 77, ServerIds: listNodeIDs(4)})
+	c.nodes[3].state = c.nodes[3].core.Update(Input{})
+	c.advanceTime(stableUptime)
+	require.Nil(t, c.nodes[1].core.GetMap())
+}

@@ -120,12 +120,12 @@ func checkLayout(clusterMap *pb.ClusterMap, nodeID uint64, layout *pb.ClusterLay
 // node id does, so there is one such map. Fewer peers than replicas can only join an existing cluster.
 func (c *Core) tryFoundCluster() {
 	if c.clusterMap != nil || c.config.NodeID != c.layout.NodeIds[0] || c.uptime < c.config.FoundingDelay ||
-		c.config.LeftClusterID != 0 || c.config.HasReplicas || len(c.listEarlierServerIDs()) > 0 ||
+		c.config.LeftClusterID != 0 || c.config.HasReplicas || len(c.listWitnessedServers()) > 0 ||
 		c.config.ReplicaCount > len(c.layout.NodeIds) {
 		return
 	}
 	for _, id := range c.layout.NodeIds {
-		if report := c.reports[id]; report == nil || report.Map != nil {
+		if report := c.reports[id]; report == nil || report.Map != nil || len(report.EarlierServerIds) > 0 {
 			return
 		}
 	}

@@ -66,7 +66,7 @@ func (p *planner) updateServers() {
 				server.Address = report.Address
 			}
 			server.ReportedAddress, server.Zone = report.Address, report.Zone
-		} else if p.core.mayBelongToOriginal(server.Id) {
+		} else if p.core.isRelocated() {
 			server.Address = "" // Once the map has the new addresses, nothing else shows that it may be a copy.
 		}
 		// A server cannot delete its replicas from a hung disk, or if it cannot hear of their removal.

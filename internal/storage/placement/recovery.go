@@ -34,6 +34,9 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 		server.State, server.MayServeOriginal = pb.ServerState_SERVER_STATE_REMOVED,
 			server.MayServeOriginal || c.isRelocated()
 	}
+	for _, survivor := range listMembers(next) {
+		survivor.RecoveryAddress = c.getServerReport(survivor.Id).GetAddress()
+	}
 	b := newBalancer(next)
 	for index, shard := range next.Shards {
 		// A route outlasts its leader's quorum, and a repeated request changes nothing.
@@ -75,6 +78,9 @@ func (c *Core) checkLostServers(lostIDs []uint64) error {
 		case !isLost && !c.isUp(server.Id):
 			return fmt.Errorf("node %d is down; start it, or name it as lost too if its disk is gone or it was removed",
 				server.Id)
+		case !isLost && c.isRemovalWitnessed(server):
+			return fmt.Errorf("a worker reports that node %d was removed; stop that node and name it as lost too, "+
+				"or to use it again, stop the workers and restart the surviving servers", server.Id)
 		}
 	}
 	for _, id := range c.ListUnmappedIDs() {
@@ -97,13 +103,24 @@ func isDrained(clusterMap *pb.ClusterMap, id uint64) bool {
 }
 
 // isRemovalFinal reports whether every server that could run a recovery knows that this one is drained.
-// A server that has been down for ReportTimeout must hear from every survivor again before it can run one. If no
-// survivor has this map, the recovery loses the removal like any other entry that only the lost servers held.
+// A server that has been down for ReportTimeout must hear from every survivor again before it can run one. So the map
+// must be on the drained server itself, or on most of the remaining ones. A recovery that follows the loss of all those
+// loses the removal, like any other entry that only the lost servers held.
 func (c *Core) isRemovalFinal(id uint64) bool {
+	if !isDrained(c.clusterMap, id) {
+		return false
+	}
 	mayHaveOlderMap := func(server *pb.Server) bool {
 		return !c.hasCurrentMap(server.Id) && (c.isUp(server.Id) || c.liveness[server.Id].downtime < ReportTimeout)
 	}
-	return isDrained(c.clusterMap, id) && !slices.ContainsFunc(listMembers(c.clusterMap), mayHaveOlderMap)
+	informedCount := 0
+	for _, server := range c.clusterMap.Servers {
+		if isActive(server) && c.hasCurrentMap(server.Id) {
+			informedCount++
+		}
+	}
+	return !slices.ContainsFunc(listMembers(c.clusterMap), mayHaveOlderMap) &&
+		(c.hasCurrentMap(id) || 2*informedCount > countActiveServers(c.clusterMap))
 }
 
 // hasCurrentMap reports whether the server is known to have this one's map, from its own report or a third server's.

@@ -29,3 +29,65 @@ func TestEveryMemberSendsRemovalNotices(t *testing.T) {
 		require.Equal(t, listAddresses(4), c.nodes[id].state.RemovedAddresses)
 	}
 }
+
+// decommissionUnheard decommissions server 4 of five while only servers 1 and 2 run.
+func decommissionUnheard(t *testing.T) *testCluster {
+	c := startCluster(t, 5, 1, 3)
+	c.stopNodes(3, 4, 5)
+	c.advanceTime(2 * time.Second)
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{4}}))
+	c.advanceTime(5 * time.Second)
+	return c
+}
+
+func TestCore_RecoverCluster_KeepsARemovalAfterTheLossOfAMinorityOfTheServers(t *testing.T) {
+	c := decommissionUnheard(t)
+	require.True(t, IsMember(c.stored, 4), "a removal that only two of five servers have stored")
+	c.startNodes(5)
+	c.advanceTime(5 * time.Second)
+	require.False(t, IsMember(c.stored, 4))
+
+	c.stopNodes(1, 2)
+	c.startNodes(3, 4, 5)
+	c.advanceTime(stableUptime)
+	_, err := c.nodes[3].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{1, 2}})
+	require.NoError(t, err)
+	require.NotContains(t, c.nodes[3].core.GetMap().Shards[0].NodeIds, uint64(4))
+	require.False(t, IsMember(c.nodes[3].core.GetMap(), 4))
+}
+
+func TestPlanner_RemovesDeadServersOnceMostOfTheRemainingOnesRun(t *testing.T) {
+	c := decommissionUnheard(t)
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{5}}))
+	c.advanceTime(time.Second)
+	require.Len(t, listMembers(c.stored), 3)
+}
+
+// loseEveryWitnessOfARemoval removes server 4 of four while it and server 3 are down. Then only those two run.
+func loseEveryWitnessOfARemoval(t *testing.T) *testCluster {
+	c := startCluster(t, 4, 1, 3)
+	c.stopNodes(3, 4)
+	c.advanceTime(2 * time.Second)
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{4}}))
+	c.advanceTime(5 * time.Second)
+	require.False(t, IsMember(c.stored, 4))
+	c.stopNodes(1, 2)
+	c.startNodes(3, 4)
+	c.advanceTime(stableUptime)
+	return c
+}
+
+func TestCore_RecoverCluster_RefusesAServerWhoseRemovalAWorkerRemembers(t *testing.T) {
+	c := loseEveryWitnessOfARemoval(t)
+	core, request := c.nodes[3].core, &pb.RecoveryRequest{LostIds: []uint64{1, 2}, DryRun: true}
+	evidence := &pb.ClusterEvidence{ClusterId: c.stored.ClusterId, ServerIds: listNodeIDs(3)}
+	core.HandleEvidence(evidence)
+	_, err := core.RecoverCluster(request)
+	require.NoError(t, err, "the worker has never heard of server 4")
+
+	evidence.FormerAddresses = listFormerAddresses(c.stored)
+	core.HandleEvidence(evidence)
+	c.advanceTime(time.Minute)
+	_, err = core.RecoverCluster(request)
+	require.ErrorContains(t, err, "a worker reports that node 4 was removed")
+}

@@ -3,12 +3,16 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"outstep/internal/pb"
 )
 
 // Copies of a cluster's data directories have its id and its map. Their servers must not contact the original's, which
 // would take their reports and their recoveries for its own.
+
+// originalTimeout is how long a server that relocated ones have removed waits to hear one of their originals.
+const originalTimeout = 5 * time.Second
 
 // isRelocated reports whether --peers names several servers at addresses that the map does not know, and no member
 // at a known one. The other addresses in the map may then lead to the cluster that these servers copy.
@@ -52,44 +56,75 @@ func (c *Core) isFromCopy(senderID uint64, report *pb.NodeReport) bool {
 }
 
 // isRecoveredCopy reports whether a recovery at new addresses has removed a server that is up in this cluster.
+// A survivor that has missed the recovery may hear such a server too, but is no original.
 func (c *Core) isRecoveredCopy(clusterMap *pb.ClusterMap) bool {
+	if id := c.config.NodeID; c.getRecoveryAddress(clusterMap, id) == c.config.Addresses[id] {
+		return false
+	}
 	return slices.ContainsFunc(clusterMap.GetServers(), func(server *pb.Server) bool {
 		return server.MayServeOriginal && IsMember(c.clusterMap, server.Id) && c.isUp(server.Id)
 	})
 }
 
+// getRecoveryAddress returns the address at which a node took part in a recovery that the local map lacks, or "".
+func (c *Core) getRecoveryAddress(recovered *pb.ClusterMap, id uint64) string {
+	if recovered.GetRecoveryCount() <= c.clusterMap.GetRecoveryCount() {
+		return ""
+	}
+	return findServer(recovered, id).GetRecoveryAddress()
+}
+
 // relocatedRecovery is a recovery at new addresses that has removed this server. If its survivors were moved, this
 // server has an old history. If they were copied, it must continue. Only hearing one of the originals tells these
-// apart, so until then it refuses requests, which destroys nothing.
+// apart. Until then it refuses requests, and after originalTimeout it exits, neither of which destroys anything.
 type relocatedRecovery struct {
 	// survivorIDs is pb.NodeRecord.RelocatedSurvivorIds.
 	survivorIDs []uint64
-	// copiedIDs has the survivors that are proven to be copies. This process ignores their further notices.
-	copiedIDs []uint64
+	// recovered is the map in the latest notice to this process, or nil.
+	recovered                           *pb.ClusterMap
+	firstNoticeUptime, lastNoticeUptime time.Duration
+	// original, unless nil, was heard in this cluster. This process ignores the notices of a copy of it.
+	original *pb.Server
 }
 
 // recordRelocatedRecovery omits the survivors that are no members here, since this server could never hear them.
 func (c *Core) recordRelocatedRecovery(recovered *pb.ClusterMap) {
 	var survivorIDs []uint64
+	recovery := &c.relocatedRecovery
 	for _, survivor := range listMembers(recovered) {
 		if IsMember(c.clusterMap, survivor.Id) {
 			survivorIDs = append(survivorIDs, survivor.Id)
 		}
 	}
-	if len(survivorIDs) > 0 && !slices.Equal(survivorIDs, c.relocatedRecovery.copiedIDs) {
-		c.relocatedRecovery.survivorIDs = survivorIDs
+	if original := recovery.original; len(survivorIDs) == 0 || slices.Contains(survivorIDs, original.GetId()) &&
+		c.getRecoveryAddress(recovered, original.Id) != original.Address {
+		return
 	}
+	if recovery.recovered == nil {
+		recovery.firstNoticeUptime = c.uptime
+	}
+	recovery.survivorIDs, recovery.recovered, recovery.lastNoticeUptime = survivorIDs, recovered, c.uptime
 }
 
 // applyRelocatedRecovery completes state, which has not been published yet.
 func (c *Core) applyRelocatedRecovery(state *State) {
-	survivorIDs := c.relocatedRecovery.survivorIDs
-	if slices.ContainsFunc(survivorIDs, c.isUp) {
-		c.relocatedRecovery = relocatedRecovery{copiedIDs: survivorIDs}
-	} else if len(survivorIDs) > 0 {
-		state.Report.RelocatedSurvivorIds = survivorIDs
-		c.refuseRequests(state, fmt.Errorf("this server has stopped serving, because servers %v "+
-			"at new addresses have removed it; switch it off, or if those are only a copy, start one of their "+
-			"originals, if necessary on an empty data directory", survivorIDs))
+	recovery := c.relocatedRecovery
+	if len(recovery.survivorIDs) == 0 {
+		return
+	}
+	for _, id := range recovery.survivorIDs {
+		address := c.getServerReport(id).GetAddress()
+		if c.isUp(id) && address != "" && address != c.getRecoveryAddress(recovery.recovered, id) {
+			c.relocatedRecovery = relocatedRecovery{original: &pb.Server{Id: id, Address: address}}
+			return
+		}
+	}
+	state.Report.RelocatedSurvivorIds = recovery.survivorIDs
+	c.refuseRequests(state, fmt.Errorf("this server has stopped serving, because it %w by servers %v "+
+		"at new addresses; switch it off, or if those are only a copy, first start one of their "+
+		"originals, if necessary on an empty data directory", ErrRemoved, recovery.survivorIDs))
+	if recovery.lastNoticeUptime-recovery.firstNoticeUptime >= originalTimeout &&
+		!slices.ContainsFunc(recovery.survivorIDs, c.isUp) {
+		state.Err = state.Refusal
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
@@ -139,4 +140,70 @@ func TestAServerWhoseAddressWasClearedStillGetsItsRemovalNotice(t *testing.T) {
 	state := c.nodes[4].core.Update(Input{})
 	require.NoError(t, state.Err)
 	require.Error(t, state.Refusal)
+}
+
+func TestACopyWithALeaderKeepsNoAddressOfAServerThatItsPeersHaveElsewhere(t *testing.T) {
+	c := startCluster(t, 3, 1, 3)
+	c.stopNodes(1, 2, 3)
+	addresses := map[uint64]string{1: "copy-1:7000", 2: "copy-2:7000", 3: "copy-3:7000"}
+	c.nodes[1].config.Addresses, c.nodes[2].config.Addresses = addresses, addresses
+	c.startNodes(1, 2)
+	c.advanceTime(stableUptime)
+	c.config.Addresses = map[uint64]string{1: addresses[1], 2: addresses[2]}
+	c.addNodes(4)
+	c.advanceTime(stableUptime)
+	require.NotContains(t, c.nodes[4].state.Addresses, uint64(3))
+}
+
+// recoverOnMovedServers moves servers 1 and 2 of five, and removes the others. Only server 1 has the new map so far.
+func recoverOnMovedServers(t *testing.T) *testCluster {
+	c := startCluster(t, 5, 1, 5)
+	c.stopNodes(1, 2, 3, 4, 5)
+	addresses := map[uint64]string{1: "moved-1:7000", 2: "moved-2:7000"}
+	c.nodes[1].config.Addresses, c.nodes[2].config.Addresses = addresses, maps.Clone(addresses)
+	c.startNodes(1, 2)
+	c.advanceTime(stableUptime)
+	_, err := c.nodes[1].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{3, 4, 5}})
+	require.NoError(t, err)
+	c.nodes[1].state = c.nodes[1].core.Update(Input{})
+	return c
+}
+
+func (c *testCluster) sendRemovalNotices(senderID, recipientID uint64, duration time.Duration) {
+	for range duration / UpdateInterval {
+		c.nodes[recipientID].core.HandleRemovalNotice(senderID, c.nodes[senderID].state.Report)
+		c.advanceTime(UpdateInterval)
+	}
+}
+
+func TestASurvivorThatMissedARelocatedRecoveryIsNotTakenForAnOriginal(t *testing.T) {
+	c := recoverOnMovedServers(t)
+	c.isCut = func(from, to uint64) bool { return from == 1 || to == 1 }
+	maps.Copy(c.nodes[2].config.Addresses, listAddresses(3))
+	c.nodes[3].config.Addresses[2] = "moved-2:7000"
+	c.startNodes(2, 3)
+	c.advanceTime(ReportTimeout)
+	c.sendRemovalNotices(1, 3, ReportTimeout)
+	assert.Error(t, c.nodes[3].state.Refusal)
+
+	c.startNodes(3)
+	c.advanceTime(ReportTimeout)
+	c.sendRemovalNotices(1, 3, ReportTimeout)
+	assert.Error(t, c.nodes[3].state.Refusal, "after a restart")
+
+	require.NoError(t, c.nodes[2].core.HandleReport(1, c.nodes[1].state.Report))
+	require.EqualValues(t, 1, c.nodes[2].core.GetMap().RecoveryCount)
+}
+
+func TestAServerThatMovedSurvivorsRemovedExitsButCanStartAgain(t *testing.T) {
+	c := recoverOnMovedServers(t)
+	c.startNodes(3)
+	c.sendRemovalNotices(1, 3, 10*time.Second)
+	require.ErrorIs(t, c.nodes[3].state.Err, ErrRemoved)
+
+	c.stopNodes(1, 2)
+	c.startNodes(3)
+	c.advanceTime(time.Minute)
+	require.NoError(t, c.nodes[3].state.Err)
+	require.Error(t, c.nodes[3].state.Refusal)
 }

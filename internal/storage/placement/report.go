@@ -30,9 +30,6 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 		},
 		OutsiderIds: c.listOutsiderIDs(),
 	}
-	own.Server.IsReady = IsServerReady(own, c.config.NodeID, func(shard int) bool {
-		return input.Replicas[shard].IsReady
-	})
 	bootstrapped := slices.Clone(c.bootstrappedShards)
 	for shard, replica := range input.Replicas {
 		own.Routes[int32(shard)] = c.buildRoute(shard, replica)

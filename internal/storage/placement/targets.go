@@ -68,6 +68,14 @@ func (p *planner) checkCapacity(index int, id uint64) error {
 	return nil
 }
 
+// needsTarget reports whether too few of the shard's desired nodes will stay.
+func (c *Core) needsTarget(index int) bool {
+	staying := slices.DeleteFunc(slices.Clone(c.clusterMap.Shards[index].NodeIds), func(id uint64) bool {
+		return c.hasFailed(id) || !isActive(findServer(c.clusterMap, id))
+	})
+	return len(staying) < int(c.clusterMap.ReplicaCount)
+}
+
 // listCapacityProblems explains the moves that cannot start, by ascending target. It omits balancing moves.
 func (c *Core) listCapacityProblems() (problems []string) {
 	if c.clusterMap == nil {
@@ -76,10 +84,7 @@ func (c *Core) listCapacityProblems() (problems []string) {
 	p, causes := newPlanner(c, newSuccessor(c.clusterMap)), map[uint64]error{}
 	p.trackMoves()
 	for _, index := range p.listShardsByRisk() {
-		staying := p.selectNodes(index, func(index int, id uint64) bool {
-			return !c.hasFailed(id) && !p.isLeaving(index, id)
-		})
-		if len(staying) < int(p.next.ReplicaCount) && len(p.listTargets(index)) == 0 {
+		if c.needsTarget(index) && len(p.listTargets(index)) == 0 {
 			maps.Copy(causes, p.findFullServers(index))
 		}
 	}

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"context"
+
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/storage/placement"
 )
@@ -19,9 +22,15 @@ func (h *Host[M]) ListCommits() map[int32]*pb.LogPosition {
 }
 
 // HandleEvidence records what a worker remembers of its cluster.
-func (h *Host[M]) HandleEvidence(evidence *pb.ClusterEvidence) {
-	if evidence.GetClusterId() != 0 && !h.config.Tuning.isHeld("evidence") {
-		h.reporter.useCore(func(core *placement.Core) { core.HandleEvidence(evidence) })
-		h.reporter.isStale.Notify()
+func (h *Host[M]) HandleEvidence(ctx context.Context, evidence *pb.ClusterEvidence) {
+	if evidence.GetClusterId() == 0 {
+		return
 	}
+	for h.getState().Report.Map == nil && h.config.Tuning.isHeld("evidence") {
+		if !contexts.Sleep(ctx, maxReconnectDelay) {
+			return
+		}
+	}
+	h.reporter.useCore(func(core *placement.Core) { core.HandleEvidence(evidence) })
+	h.reporter.isStale.Notify()
 }

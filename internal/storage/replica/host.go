@@ -79,7 +79,7 @@ type Tuning struct {
 	LogBudgetDivisor       uint64
 	TransferBytesPerSecond float64
 	// While HoldDirectory has a file hold-M-V, a shard with M members and V voters keeps its configuration.
-	// While it has a file hold-evidence, the server ignores what workers remember.
+	// While it has a file hold-evidence, the server learns what workers remember only once it has joined a cluster.
 	HoldDirectory string
 }
 
@@ -326,7 +326,10 @@ func (h *Host[M]) getLimits() consensus.Limits {
 // that is not moving in or out is caught up, voting and in a quorum.
 func (h *Host[M]) IsReady() bool {
 	state := h.getState()
-	return state.Refusal == nil && placement.IsServerReady(state.Report, h.config.NodeID, func(shard int) bool {
+	if state.Refusal != nil || state.MayLackReplicas {
+		return false
+	}
+	return placement.IsServerReady(state.Report, h.config.NodeID, func(shard int) bool {
 		group := h.GetGroup(shard)
 		return group != nil && group.view.Load().IsReady
 	})

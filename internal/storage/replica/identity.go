@@ -99,6 +99,7 @@ func (h *Host[M]) GetIdentity() transport.Identity {
 	state := h.getState()
 	return transport.Identity{
 		NodeID: h.config.NodeID, ClusterID: state.Report.Map.GetClusterId(), Refusal: state.Refusal,
+		EarlierServerIDs: state.Report.EarlierServerIds,
 	}
 }
 

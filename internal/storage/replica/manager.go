@@ -69,8 +69,12 @@ func (m *groupManager[M]) load(identity identity) error {
 func (m *groupManager[M]) updateRecord(report *pb.NodeReport) bool {
 	hasChanged := m.record.Map != report.Map ||
 		!slices.Equal(m.record.BootstrappedShards, report.BootstrappedShards) ||
-		!slices.Equal(m.record.RelocatedSurvivorIds, report.RelocatedSurvivorIds)
+		!slices.Equal(m.record.RelocatedSurvivorIds, report.RelocatedSurvivorIds) ||
+		report.Map != nil && !slices.Equal(m.record.EarlierServerIds, report.EarlierServerIds)
 	m.record.RelocatedSurvivorIds = report.RelocatedSurvivorIds
+	if report.Map != nil { // An empty server may still join the cluster of those servers.
+		m.record.EarlierServerIds = report.EarlierServerIds
+	}
 	m.record.Layout, m.record.Map, m.record.BootstrappedShards = nil, report.Map, report.BootstrappedShards
 	m.record.IsFounder = report.IsFounder // It changes only together with the map.
 	return hasChanged

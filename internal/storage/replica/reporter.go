@@ -90,10 +90,10 @@ func (r *reporter[M]) run(ctx context.Context) error {
 }
 
 func logJoinWait(state *placement.State) {
-	if len(state.EarlierServerIDs) > 0 {
+	if len(state.Report.EarlierServerIds) > 0 {
 		slog.Warn("the data directory is empty, but workers know a cluster with other servers; waiting for those. "+
 			"To create a new cluster instead, stop its workers and restart the empty servers",
-			"servers", state.EarlierServerIDs)
+			"servers", state.Report.EarlierServerIds)
 		return
 	}
 	if layout := state.Report.Layout; int(layout.ReplicaCount) > len(layout.NodeIds) {
