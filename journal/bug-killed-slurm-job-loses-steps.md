@@ -7,7 +7,19 @@ get other responses. The rest of one part of the budget is forfeited.
 
 **Cause.** A job's cluster lives on its nodes' own disks, and only the periodic backup reaches the next job.
 
-**Still open.** No fix was tried. Starting from the old data directories needs the same nodes, which Slurm does not promise.
-Putting them on the shared file system would put every replica on one storage system.
+**Fix.** The data directories are in the submit directory, which all nodes share. `RUN_ID.cluster` names them from before the first call
+until the last backup is durable, and the next job starts its servers on them, with new addresses and a new token. That cluster knows its
+own spending. The job refuses to adopt a cluster whose job still runs, or to overwrite a backup that came from elsewhere.
 
-**Test.** `TestTheSlurmScriptKeepsTheSavedStepsOfAKilledJob` is expected to fail.
+| Option, rejected by reasoning | Reason |
+| --- | --- |
+| Back up on SIGTERM | By the `scancel` manual of Slurm 22.05, all steps get it at once, and SIGKILL after `KillWait`. A failed node gets nothing. |
+| More frequent backups | Each copies the whole run, and the steps since are still lost. |
+| Only reuse the nodes' own disks | A requeued job can get other nodes. It remains what `LOCAL_DIRECTORY` does. |
+
+**Cost.** During a job, the shared file system holds every replica, as it held the only copy between jobs. Its `fsync` latency is added to each
+save. That was not measured: the tests use a local file system and substitutes for Slurm's commands.
+
+**Tests.** `TestTheSlurmScriptKeepsTheSavedStepsOfAKilledJob`, `TestTheSlurmScriptKeepsStepsAndBudgetOnOtherNodesByDefault` and
+`TestTheSlurmScriptAdoptsNoClusterThatStillRunsOrWhoseBackupWasReplaced`. `TestTheSlurmScriptContinuesWithinTheBudgetAfterAJobDies` now erases the
+local disks after the kill, so that it still covers a job on other nodes.

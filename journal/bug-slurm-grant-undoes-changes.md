@@ -6,6 +6,10 @@
 
 **Cause.** The script raises the budget in parts, and the only way to raise one is to submit the whole scenario again.
 
-**Still open.** A fix needs a request that changes only the budget. None was tried.
+**Fix.** By default the script grants nothing, because its cluster [outlives the job](bug-killed-slurm-job-loses-steps.md). With
+`LOCAL_DIRECTORY`, a grant uses `submit --budget-only`, which the coordinator applies to the run's current settings in one update. Reading the
+settings and submitting them again would lose a change in between.
 
-**Test.** `TestABudgetGrantOfTheSlurmScriptKeepsAChangedSetting` is expected to fail.
+**Cost.** `SubmitRequest` has the new field `is_budget_only`.
+
+**Tests.** `TestABudgetGrantOfTheSlurmScriptKeepsAChangedSetting` and `TestABudgetOnlyResubmissionKeepsAllOtherSettings`.

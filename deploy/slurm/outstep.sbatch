@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs a scenario on a cluster that lasts for one job. RUN_ID.backup carries the run to the next job.
-# See docs/operations/slurm.md.
+# If a job dies, RUN_ID.cluster leads the next one to its data directories. See docs/operations/slurm.md.
 #SBATCH --job-name=outstep --nodes=4 --ntasks-per-node=1 --cpus-per-task=8 --mem=16G --time=24:00:00
 # Slurm keeps the job if any node but the first fails, and keeps its output if it is requeued.
 #SBATCH --no-kill --open-mode=append
@@ -9,8 +9,7 @@ umask 077
 
 usage="usage: sbatch outstep.sbatch SCENARIO RUN_ID"
 scenario=${1:?$usage} run_id=${2:?$usage}
-: "${SERVER_COUNT:=4}" "${SLOTS:=64}" "${BASE_PORT:=7400}" "${LOCAL_DIRECTORY:=/var/tmp}" "${BACKUP_SECONDS:=3600}"
-: "${BUDGET_PARTS:=20}"
+: "${SERVER_COUNT:=4}" "${SLOTS:=64}" "${BASE_PORT:=7400}" "${LOCAL_DIRECTORY:=}" "${BACKUP_SECONDS:=3600}"
 
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if ((SERVER_COUNT < 3 || SERVER_COUNT > ${#hosts[@]})); then
@@ -29,18 +28,85 @@ read_amounts() { sed -nE "/^  \"$1\": \{$/,/^  \}/ s/^    (\".*\"): ([^,]+),?$/\
 backup_file=$run_id.backup
 # spent_file has an upper bound of what all jobs have spent of each budget, whether or not a backup counts it.
 spent_file=$run_id.spent
+# cluster_file exists while data directories may hold steps that backup_file lacks. It is a list of assignments.
+cluster_file=$run_id.cluster
 summary=$(outstep submit "$scenario" --run-id "$run_id" --check)
 budgets=$(read_amounts budget <<<"$summary")
 origin=$(read_field origin <<<"$summary")
-if [[ -n $origin && ! -e $origin.backup && ! -e $backup_file ]]; then
+if [[ -n $origin && ! -e $origin.backup && ! -e $backup_file && ! -e $cluster_file ]]; then
 	echo "$scenario forks the run $origin, so $PWD needs its backup, $origin.backup" >&2
 	exit 2
 fi
 job_directory=$(mktemp -d "$PWD/outstep-$SLURM_JOB_ID-XXXXXX")
-data_prefix=$LOCAL_DIRECTORY/${job_directory##*/}
+data_prefix=${LOCAL_DIRECTORY:-$PWD/$run_id.data}/${job_directory##*/}
 tls=(--tls-ca "$job_directory/server.pem")
 step_flags=(--overlap --nodes=1 --ntasks=1 "--cpus-per-task=$SLURM_CPUS_PER_TASK")
-server_pids=() worker_pids=()
+server_hosts=("${hosts[@]:0:SERVER_COUNT}") server_pids=() worker_pids=() peers=""
+is_continued=false status="" lost_amounts="" limits=""
+
+# replace_file durably and atomically gives a file in the current directory the given content.
+replace_file() {
+	echo "$2" >"$job_directory/$1" && sync "$job_directory/$1" && mv "$job_directory/$1" "$1" && sync .
+}
+
+get_file_identity() { [[ ! -e $1 ]] || stat -L -c %s:%Y "$1"; }
+
+# record_cluster takes the backups that this cluster's history includes.
+record_cluster() {
+	local file identities=""
+	for file; do
+		identities+=" $(get_file_identity "$file") "
+	done
+	replace_file "$cluster_file" "$(printf 'previous_%s=%q\n' job_id "$SLURM_JOB_ID" hosts "${server_hosts[*]}" \
+		local_directory "$LOCAL_DIRECTORY" data_prefix "${data_prefix#"$PWD/"}" lost_amounts "$lost_amounts" \
+		backup_identities "$identities")"
+}
+
+# assign_hosts prints a node for each of the given nodes of an earlier job: the same one if this job has it.
+assign_hosts() {
+	local host unused_hosts
+	mapfile -t unused_hosts < <(IFS=$'\n' && grep -Fxv "$*" <<<"${hosts[*]}")
+	for host; do
+		((${#unused_hosts[@]} > 0)) || unused_hosts=("${hosts[@]}") # This job has fewer nodes.
+		[[ " ${hosts[*]} " == *" $host "* ]] || host=${unused_hosts[0]} unused_hosts=("${unused_hosts[@]:1}")
+		echo "$host"
+	done
+}
+
+run_on_server_host() { srun "${step_flags[@]}" --immediate=30 "--nodelist=${server_hosts[$1 - 1]}" "${@:2}"; }
+
+# load_previous_cluster adopts the cluster of a job that died, unless its data directories are on other nodes.
+load_previous_cluster() {
+	local id identity is_missing missing_count=0
+	# shellcheck source=/dev/null
+	source "./$cluster_file"
+	if [[ $previous_job_id != "$SLURM_JOB_ID" ]] && squeue --noheader "--jobs=$previous_job_id" \
+		--states=RUNNING,SUSPENDED --format=%A 2>/dev/null | grep -x "$previous_job_id" >/dev/null; then
+		echo "Job $previous_job_id still runs $run_id. Submit with --dependency=singleton to wait for it." >&2
+		exit 2
+	fi
+	[[ $previous_data_prefix == /* ]] || previous_data_prefix=$PWD/$previous_data_prefix
+	mapfile -t server_hosts < <(assign_hosts $previous_hosts)
+	for ((id = 1; id <= ${#server_hosts[@]}; id++)); do
+		# A failure of srun ends the job, and does not count as a missing directory.
+		is_missing=$(run_on_server_host "$id" sh -c 'test -d "$0"; echo $?' "$previous_data_prefix-$id")
+		missing_count=$((missing_count + is_missing))
+	done
+	if ((missing_count > (${#server_hosts[@]} < 5 ? 1 : 2))); then # A majority of the replicas may be missing.
+		echo "This job's nodes lack $previous_data_prefix-*, so the steps since the last backup are repeated." >&2
+		server_hosts=("${hosts[@]:0:SERVER_COUNT}")
+		return
+	fi
+	identity=$(get_file_identity "$backup_file")
+	if [[ -n $identity && $previous_backup_identities != *" $identity "* ]]; then
+		echo "$backup_file has changed since job $previous_job_id died. Delete $cluster_file to continue from" \
+			"that backup, or move the backup away to continue from the job's saved steps." >&2
+		exit 2
+	fi
+	echo "Continuing from $previous_data_prefix-*. To continue from the last backup instead, delete $cluster_file."
+	is_continued=true SERVER_COUNT=${#server_hosts[@]} LOCAL_DIRECTORY=$previous_local_directory
+	data_prefix=$previous_data_prefix lost_amounts=$previous_lost_amounts
+}
 
 start_step() {
 	local name=$1 host=$2
@@ -66,12 +132,19 @@ stop_steps() {
 	server_pids=() worker_pids=()
 }
 
+start_server() {
+	start_step "server-$1" "${server_hosts[$1 - 1]}" server --id "$1" --peers "${peers#,}" \
+		--listen "${LISTEN_HOST:-0.0.0.0}:$((BASE_PORT + $1))" --data-dir "$data_prefix-$1" \
+		--tls-cert "$job_directory/server.pem" --tls-key "$job_directory/server-key.pem"
+	server_pids[$1 - 1]=$!
+}
+
 start_servers() {
-	local id addresses="" peers="" names=""
+	local id addresses="" names=""
 	for ((id = 1; id <= SERVER_COUNT; id++)); do
-		addresses+=,${hosts[id - 1]}:$((BASE_PORT + id))
+		addresses+=,${server_hosts[id - 1]}:$((BASE_PORT + id))
 		peers+=,$id=${addresses##*,}
-		names+=,DNS:${hosts[id - 1]}
+		names+=,DNS:${server_hosts[id - 1]}
 	done
 	openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 365 -subj /CN=outstep \
 		-addext "subjectAltName=${names#,}" -keyout "$job_directory/server-key.pem" -out "$job_directory/server.pem"
@@ -79,10 +152,23 @@ start_servers() {
 	# shellcheck source=/dev/null
 	source "$job_directory/environment"
 	for ((id = 1; id <= SERVER_COUNT; id++)); do
-		start_step "server-$id" "${hosts[id - 1]}" server --id "$id" --peers "${peers#,}" \
-			--listen "${LISTEN_HOST:-0.0.0.0}:$((BASE_PORT + id))" --data-dir "$data_prefix-$id" \
-			--tls-cert "$job_directory/server.pem" --tls-key "$job_directory/server-key.pem"
-		server_pids+=($!)
+		start_server "$id"
+	done
+}
+
+has_server_exited() { ! kill -0 "${server_pids[$1 - 1]}" 2>/dev/null; }
+
+# A job that died can hold a port until Slurm kills it, and a lock until its lease on the shared file system expires.
+# So in its first 10 minutes, a job restarts the exited servers of a continued cluster every 10 s.
+next_restart_time=0
+restart_servers() {
+	local id
+	$is_continued && ((SECONDS >= next_restart_time && SECONDS < 600)) || return 0
+	for ((id = 1; id <= SERVER_COUNT; id++)); do
+		if has_server_exited "$id"; then
+			start_server "$id"
+			next_restart_time=$((SECONDS + 10))
+		fi
 	done
 }
 
@@ -91,8 +177,8 @@ wait_for_cluster() {
 	local id deadline=$((SECONDS + 300))
 	until outstep runs "${tls[@]}" --timeout 2s &>"$job_directory/startup.log"; do
 		for ((id = 1; id <= SERVER_COUNT; id++)); do
-			if ! kill -0 "${server_pids[id - 1]}" 2>/dev/null; then
-				echo "Server $id exited on ${hosts[id - 1]} before the cluster was ready:" >&2
+			if ! $is_continued && has_server_exited "$id"; then
+				echo "Server $id exited on ${server_hosts[id - 1]} before the cluster was ready:" >&2
 				tail "$job_directory/server-$id.log" >&2
 				return 1
 			fi
@@ -101,6 +187,7 @@ wait_for_cluster() {
 			tail "$job_directory"/*.log >&2
 			return 1
 		fi
+		restart_servers
 	done
 }
 
@@ -116,11 +203,16 @@ run_command() { outstep "$@" "${tls[@]}" --timeout 5m; }
 
 read_status_field() { run_command status "$run_id" --json | read_field "$1"; }
 
-write_backup() { run_command backup "$run_id" --output "$backup_file"; }
+# write_backup records the identity of the new backup before it replaces the previous one.
+write_backup() {
+	local path
+	path=$(realpath -m "$backup_file")
+	run_command backup "$run_id" --output "$path.new" && record_cluster "$path" "$path.new" &&
+		mv "$path.new" "$path" && sync "${path%/*}/"
+}
 
-# A job that dies takes its latest usage with it. So the run gets its budgets in BUDGET_PARTS parts, each of which is
-# in spent_file first. The next job counts as lost whatever that file has beyond the usage in the backup.
-status="" lost_amounts="" limits=""
+# Lost data directories take the latest usage with them. So the run gets its budgets in BUDGET_PARTS parts, each of
+# which is in spent_file first. A job that restores a backup counts as lost whatever that file has beyond its usage.
 
 # compute_amounts evaluates an awk expression for each budget. "available" is the budget without the lost amount.
 compute_amounts() {
@@ -140,16 +232,14 @@ compute_amounts() {
 }
 
 record_spending() {
-	[[ -z $budgets ]] || {
-		compute_amounts "$1" >"$job_directory/spent" && sync "$job_directory/spent" &&
-			mv "$job_directory/spent" "$spent_file" && sync .
-	}
+	local amounts
+	[[ -z $budgets ]] || { amounts=$(compute_amounts "$1") && replace_file "$spent_file" "$amounts"; }
 }
 
-# submit_run replaces the scenario's budgets with the given amounts.
+# submit_run replaces the scenario's budgets with the given amounts. Further arguments are flags.
 submit_run() {
 	local members=${1//$'\t'/: }
-	run_command submit "$scenario" --run-id "$run_id" ${members:+--set "model.budget={${members//$'\n'/, }}"}
+	run_command submit "$scenario" --run-id "$run_id" "${@:2}" ${members:+--set "model.budget={${members//$'\n'/, }}"}
 }
 
 # raise_limits adds a part to each limit of which less than half a part remains, or that has paused the run.
@@ -159,7 +249,8 @@ raise_limits() {
 	limits=$(REASON=$(read_field reason <<<"$status") compute_amounts 'min(available, \
 		index(ENVIRON["REASON"], "the budget for " substr($1, 2, length($1) - 2) " is reached") ? \
 			max(limit, usage) + part : usage + part / 2 > limit ? usage + part : limit)')
-	if [[ $limits == "$previous_limits" ]] || ! record_spending 'lost + max(limit, usage)' || ! submit_run "$limits"; then
+	if [[ $limits == "$previous_limits" ]] || ! record_spending 'lost + max(limit, usage)' ||
+		! submit_run "$limits" --budget-only; then
 		limits=$previous_limits
 		return 1
 	fi
@@ -222,19 +313,21 @@ wait_for_calls() {
 	sleep 1 # A call stops running just before its record is saved.
 }
 
+[[ ! -e $cluster_file ]] || load_previous_cluster
+: "${BUDGET_PARTS:=$((${#LOCAL_DIRECTORY} ? 20 : 1))}"
 trap stop_steps EXIT
 start_servers
 wait_for_cluster
 # An origin is restored as paused. A fork with a backup of its own needs it only for reuse.
 for file in ${origin:+"$origin.backup"} "$backup_file"; do
-	if [[ -e $file ]]; then
+	if ! $is_continued && [[ -e $file ]]; then
 		run_command restore "$file"
 	fi
 done
-if [[ -e $backup_file ]]; then
+if $is_continued || [[ -e $backup_file ]]; then
 	status=$(run_command status "$run_id" --json)
 fi
-lost_amounts=$(compute_amounts 'max(0, spent - usage)')
+$is_continued || lost_amounts=$(compute_amounts 'max(0, spent - usage)')
 if [[ $(compute_amounts 'available > 0' | cut -f2) == *0* ]]; then
 	echo "Earlier jobs may have spent a whole budget; see $spent_file. Raise model.budget to continue." >&2
 	exit 1
@@ -242,22 +335,27 @@ fi
 limits=$(compute_amounts 'min(available, usage + part)')
 record_spending 'lost + max(limit, usage)'
 submit_run "$limits"
+record_cluster "$backup_file"
 if [[ $(read_status_field state) == paused* ]]; then
 	run_command resume "$run_id" || true # With a spent budget, the run stays paused.
 fi
 start_workers
 follow_run
 wait_for_calls
-[[ -z $budgets ]] || submit_run "$(compute_amounts available)" || true # The backup has the whole budgets.
+available=$(compute_amounts available) # The backup has the whole budgets.
+[[ $limits == "$available" ]] || submit_run "$available" --budget-only || true
 write_backup
 status=$(run_command status "$run_id" --json)
 record_spending 'lost + usage'
 
 # An error before this point leaves the data directories, which may hold steps that the backup lacks.
+rm "$cluster_file"
+sync .
 exit_status=0
 outstep wait "$run_id" "${tls[@]}" || exit_status=$?
 stop_steps
 for ((id = 1; id <= SERVER_COUNT; id++)); do
-	srun "${step_flags[@]}" --immediate=30 "--nodelist=${hosts[id - 1]}" rm -rf "$data_prefix-$id" || true
+	run_on_server_host "$id" rm -rf "$data_prefix-$id" || true
 done
+rmdir "$run_id.data" 2>/dev/null || true
 ((exit_status == 0))

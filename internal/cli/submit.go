@@ -23,6 +23,7 @@ type submission struct {
 	flags            scenarioFlags
 	runID            string
 	allowModelChange bool
+	isBudgetOnly     bool
 	scanMessages     client.MessageScan
 }
 
@@ -56,8 +57,10 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 			return nil, err
 		}
 	}
-	submitted, err := cluster.SubmitRunWithMessages(ctx, submission.runID, submission.Spec, submission.Agents,
-		submission.scanMessages, submission.allowModelChange, submission.ReplacedKeys...)
+	submitted, err := cluster.SubmitRunWithMessages(ctx, submission.runID, &pb.SubmitRequest{
+		Spec: submission.Spec, AllowModelChange: submission.allowModelChange, ExplicitKeys: submission.ReplacedKeys,
+		IsBudgetOnly: submission.isBudgetOnly,
+	}, submission.Agents, submission.scanMessages)
 	if err == nil {
 		for _, change := range submitted.RelaxedLimits {
 			submission.command.PrintErrf("The limit %s.\n", escapeText(change))
@@ -96,6 +99,8 @@ func newSubmitCommand() *cobra.Command {
 	flags.register(command)
 	isCheck := command.Flags().Bool("check", false,
 		"only check the scenario and its files, without a cluster, and print a summary as JSON")
+	command.Flags().BoolVar(&submission.isBudgetOnly, "budget-only", false,
+		"give an existing run the amounts in model.budget, and keep its other settings")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		model := submission.Spec.GetModel()
 		if model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && len(model.GetUrls()) == 0 {
@@ -116,9 +121,12 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if submitted.Created {
+			switch {
+			case submitted.Created:
 				command.PrintErrf("Submitted run %q.\n", submitted.ID)
-			} else {
+			case submission.isBudgetOnly:
+				command.PrintErrf("Run %q is %s; it now has the submitted budget.\n", submitted.ID, submitted.State)
+			default:
 				command.PrintErrf("Run %q already exists and is %s; it now has the scenario's settings.\n",
 					submitted.ID, submitted.State)
 			}

@@ -89,6 +89,8 @@ type SubmitRequest struct {
 	// The scenario keys that the user named on the command line. A resubmission
 	// removes a limit only if its key, or a section that contains it, is listed.
 	ExplicitKeys []string `protobuf:"bytes,5,rep,name=explicit_keys,json=explicitKeys,proto3" json:"explicit_keys,omitempty"`
+	// An existing run takes the amounts in spec.model.budget, and keeps all else.
+	IsBudgetOnly bool `protobuf:"varint,8,opt,name=is_budget_only,json=isBudgetOnly,proto3" json:"is_budget_only,omitempty"`
 	// Over the whole stream: spec.agent_count agents in id order.
 	Agents []*InitialAgent `protobuf:"bytes,4,rep,name=agents,proto3" json:"agents,omitempty"`
 	// After the last agent, the undelivered messages of a fork's origin, by recipient and then in the order of an inbox.
@@ -156,6 +158,13 @@ func (x *SubmitRequest) GetExplicitKeys() []string {
 		return x.ExplicitKeys
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetIsBudgetOnly() bool {
+	if x != nil {
+		return x.IsBudgetOnly
+	}
+	return false
 }
 
 func (x *SubmitRequest) GetAgents() []*InitialAgent {
@@ -1655,12 +1664,13 @@ var File_outstep_v1_coordinator_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/coordinator.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xcd\x02\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xf3\x02\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
 	"\x12allow_model_change\x18\x03 \x01(\bR\x10allowModelChange\x12#\n" +
-	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x120\n" +
+	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x12$\n" +
+	"\x0eis_budget_only\x18\b \x01(\bR\fisBudgetOnly\x120\n" +
 	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\x12>\n" +
 	"\x10carried_messages\x18\x06 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\x12:\n" +
 	"\tcondition\x18\a \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\"\x9c\x02\n" +

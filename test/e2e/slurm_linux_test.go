@@ -191,6 +191,7 @@ func TestTheSlurmScriptContinuesWithinTheBudgetAfterAJobDies(t *testing.T) {
 			<-job.exited
 			site.waitForFreePorts()
 			close(release)
+			require.NoError(t, os.RemoveAll(site.localDirectory), "the next job gets other nodes")
 
 			site.startJob(scenarioPath, "town").requireExit(1, "is reached")
 			require.LessOrEqual(t, callCount.Load(), int64(stepCount))

@@ -23,16 +23,17 @@ func (client *Client) SubmitRun(
 	ctx context.Context, id string, spec *pb.RunSpec, agents []world.Agent,
 	allowModelChange bool, explicitKeys ...string,
 ) (*api.Submission, error) {
-	return client.SubmitRunWithMessages(ctx, id, spec, agents, nil, allowModelChange, explicitKeys...)
+	header := &pb.SubmitRequest{Spec: spec, AllowModelChange: allowModelChange, ExplicitKeys: explicitKeys}
+	return client.SubmitRunWithMessages(ctx, id, header, agents, nil)
 }
 
 // MessageScan passes the messages that a fork carries to visit, which may retain them. Each call begins at the first.
 type MessageScan func(visit func(*pb.Message) error) error
 
 // SubmitRunWithMessages is SubmitRun for a fork. It uploads the messages while scanMessages, unless nil, reads them.
+// header has the fields of the first frame, without agents.
 func (client *Client) SubmitRunWithMessages(
-	ctx context.Context, id string, spec *pb.RunSpec, agents []world.Agent, scanMessages MessageScan,
-	allowModelChange bool, explicitKeys ...string,
+	ctx context.Context, id string, header *pb.SubmitRequest, agents []world.Agent, scanMessages MessageScan,
 ) (*api.Submission, error) {
 	control := newControl(id)
 	control.writeCondition = func(body io.Writer, condition *pb.ControlCondition) error {
@@ -43,8 +44,7 @@ func (client *Client) SubmitRunWithMessages(
 		method: http.MethodPut, path: buildRunPath(api.RunReference{ID: id}, ""),
 		maxRestartCount: maxTransferRestartCount, control: control,
 		writeBody: func(body io.Writer) error {
-			header := &pb.SubmitRequest{Spec: spec, AllowModelChange: allowModelChange, ExplicitKeys: explicitKeys}
-			return writeSubmission(body, header, agents, scanMessages)
+			return writeSubmission(body, proto.CloneOf(header), agents, scanMessages)
 		},
 	})
 }

@@ -32,7 +32,7 @@ func TestMessagesAreUploadedDuringTheirScanAndAFailedScanAbortsTheBody(t *testin
 		}
 		return errScan
 	}
-	_, err := client.SubmitRunWithMessages(t.Context(), "fork", &pb.RunSpec{}, nil, scanMessages, false)
+	_, err := client.SubmitRunWithMessages(t.Context(), "fork", &pb.SubmitRequest{}, nil, scanMessages)
 	require.ErrorIs(t, err, errScan)
 	require.Len(t, (<-firstFrame).GetCarriedMessages(), submitFrameBytes/world.MaxMessageBodyBytes)
 	require.ErrorIs(t, <-bodyErrors, io.ErrUnexpectedEOF)

@@ -15,6 +15,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 // The settings that a resubmission may change: operational ones freely, and
@@ -61,6 +62,9 @@ func (submission *submission) updateRun(
 func applyResubmission(
 	entry *pb.Run, progress *pb.Progress, request *pb.SubmitRequest, agentsDigest []byte,
 ) (relaxedLimits []string, err error) {
+	if request.GetIsBudgetOnly() {
+		return applyBudget(entry, request.GetSpec().GetModel().GetBudget())
+	}
 	if steps := request.GetSpec().GetSteps(); steps > entry.GetSpec().GetSteps() {
 		if entry.GetState() == pb.RunState_RUN_STATE_CANCELED {
 			return nil, fmt.Errorf("run %q is canceled, so steps cannot be raised; %s",
@@ -100,6 +104,18 @@ func applyResubmission(
 		spec.Origin = entry.GetSpec().GetOrigin()
 	}
 	relaxedLimits, err = reconcileLimits(entry, spec.GetModel(), request.GetExplicitKeys())
+	entry.Spec = spec
+	return relaxedLimits, err
+}
+
+// applyBudget sets the amounts that budget names. The result must be valid with the settings that the run keeps.
+func applyBudget(entry *pb.Run, budget map[string]float64) (relaxedLimits []string, err error) {
+	spec := proto.CloneOf(entry.GetSpec())
+	proto.Merge(spec, &pb.RunSpec{Model: &pb.Model{Budget: budget}})
+	if err := settings.ValidateSpec(spec); err != nil {
+		return nil, err
+	}
+	relaxedLimits, err = reconcileLimits(entry, spec.GetModel(), nil)
 	entry.Spec = spec
 	return relaxedLimits, err
 }

@@ -51,6 +51,18 @@ func TestAResubmissionChangesOnlyPermittedSettings(t *testing.T) {
 	require.NotContains(t, err.Error(), "delete")
 }
 
+func TestABudgetOnlyResubmissionKeepsAllOtherSettings(t *testing.T) {
+	entry := &pb.Run{State: paused, Spec: newTestSpec(1, 5)}
+	entry.Spec.Model.Budget = map[string]float64{"calls": 5, "tokens": 7}
+	expected := proto.CloneOf(entry)
+	expected.Spec.Model.Budget["calls"] = 9
+	request := &pb.SubmitRequest{IsBudgetOnly: true, Spec: newTestSpec(1, 100)}
+	request.Spec.Model = &pb.Model{Version: "other", Budget: map[string]float64{"calls": 9}}
+	_, err := applyResubmission(entry, &pb.Progress{}, request, nil)
+	require.NoError(t, err)
+	require.True(t, proto.Equal(expected, entry), entry.String())
+}
+
 func TestARefusedChangeOfReuseNamesTheScenarioKey(t *testing.T) {
 	_, _, err := resubmit(paused, &pb.SubmitRequest{}, func(spec *pb.RunSpec) { spec.ReusedRun = "base" })
 	require.ErrorContains(t, err, `the origin for from.reuse changed from "" to "base"`)

@@ -1,0 +1,126 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/storage/backupfile"
+)
+
+// startHoldingModel holds the calls of heldStep until release is closed.
+func startHoldingModel(t *testing.T, heldStep int) (_ *mockModel, release chan struct{}) {
+	release = make(chan struct{})
+	return startModel(t, func(call *call) {
+		if call.Step == heldStep {
+			call.waitForRelease(release)
+		}
+		respondWithChecksum(call)
+	}), release
+}
+
+// runInJob runs an outstep command on the cluster of the only job, and returns its output.
+func (site *slurmSite) runInJob(arguments string) string {
+	return site.startShell("-c",
+		". outstep-1-*/environment && outstep "+arguments+" --tls-ca outstep-1-*/server.pem").requireExit(0)
+}
+
+func (site *slurmSite) killJob(job *process, signal syscall.Signal) {
+	job.signalGroup(signal)
+	<-job.exited
+	site.waitForFreePorts()
+}
+
+func TestTheSlurmScriptKeepsTheSavedStepsOfAKilledJob(t *testing.T) {
+	site := newSlurmSite(t)
+	site.variables = []string{"BACKUP_SECONDS=3600"}
+	model, release := startHoldingModel(t, 2)
+	scenarioPath := model.writeScenario(t, 2, buildAgentLines(1)...)
+	job := site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 2)
+	site.killJob(job, syscall.SIGKILL)
+	close(release)
+	site.startJob(scenarioPath, "town").requireExit(0)
+	require.Equal(t, 2, model.getCalls()[2].Step, "the step of the second job's first call")
+}
+
+func TestTheSlurmScriptKeepsStepsAndBudgetOnOtherNodesByDefault(t *testing.T) {
+	const stepCount, killCount = 6, 2
+	site := newSlurmSite(t)
+	var callCount atomic.Int64
+	model := startModel(t, func(call *call) {
+		if count := callCount.Add(1); count%3 == 0 {
+			call.waitForRelease(nil)
+		}
+		respondWithChecksum(call)
+	})
+	scenarioPath := editScenario(t, model.writeScenario(t, stepCount, buildAgentLines(1)...),
+		"kind: http", "kind: http\n  budget: {calls: 100}")
+	startJob := func() *process { // Each job has other addresses.
+		site.basePort = reserveBasePort(t)
+		site.variables = []string{"LOCAL_DIRECTORY=", "BACKUP_SECONDS=3600", fmt.Sprint("SLURM_JOB_ID=", site.basePort)}
+		return site.startJob(scenarioPath, "town")
+	}
+	for index := range killCount {
+		job := startJob()
+		model.waitForCalls(t, 3*(index+1))
+		site.killJob(job, syscall.SIGKILL)
+	}
+	startJob().requireExit(0)
+	require.EqualValues(t, stepCount+killCount, callCount.Load(), "only the calls in flight are repeated")
+	require.NoDirExists(t, filepath.Join(site.submitDirectory, "town.data"))
+	require.NoFileExists(t, filepath.Join(site.submitDirectory, "town.cluster"))
+}
+
+func TestTheSlurmScriptAdoptsNoClusterThatStillRunsOrWhoseBackupWasReplaced(t *testing.T) {
+	site := newSlurmSite(t)
+	model, release := startHoldingModel(t, 2)
+	scenarioPath := model.writeScenario(t, 2, buildAgentLines(1)...)
+	job := site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 2)
+	backupPath := filepath.Join(site.submitDirectory, "town.backup")
+	waitUntil(t, "a periodic backup exists", func() bool {
+		_, err := os.Stat(backupPath)
+		return err == nil
+	})
+	writeFile(t, site.submitDirectory, "job-times", "1\n")
+	site.variables = []string{"SLURM_JOB_ID=3"}
+	site.startJob(scenarioPath, "town").requireExit(2, "Job 1 still runs")
+
+	site.killJob(job, syscall.SIGKILL)
+	close(release)
+	site.variables = nil
+	require.NoError(t, os.Rename(backupPath, backupPath+".original"))
+	writeFile(t, site.submitDirectory, "town.backup", "a backup from another cluster")
+	site.startJob(scenarioPath, "town").requireExit(2, "town.backup has changed")
+	require.NoError(t, os.Rename(backupPath+".original", backupPath))
+	site.startJob(scenarioPath, "town").requireExit(0)
+	require.Len(t, model.getCalls(), 3)
+}
+
+func TestABudgetGrantOfTheSlurmScriptKeepsAChangedSetting(t *testing.T) {
+	const timeoutSeconds = "54321"
+	site := newSlurmSite(t)
+	site.variables = []string{"BUDGET_PARTS=2"}
+	model, release := startHoldingModel(t, 1)
+	scenarioPath := editScenario(t, model.writeScenario(t, 1, buildAgentLines(1)...),
+		"kind: http", "kind: http\n  budget: {calls: 100}")
+	job := site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 1)
+	site.runInJob("submit " + scenarioPath + " --run-id town --set model.timeout=" + timeoutSeconds + "s")
+	close(release)
+	job.requireExit(0)
+	file, err := os.Open(filepath.Join(site.submitDirectory, "town.backup"))
+	require.NoError(t, err)
+	defer file.Close()
+	header, err := backupfile.CheckFile(file)
+	require.NoError(t, err)
+	settings := header.GetRun().GetSpec().GetModel()
+	require.NotNil(t, settings)
+	require.Contains(t, settings.GetTimeout().String(), timeoutSeconds)
+}
