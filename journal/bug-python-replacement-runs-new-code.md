@@ -11,8 +11,9 @@ there are new ones. A replacement compares them again after its own imports.
 **Failed attempt.** Comparing change times, and refusing any file newer than the service, also refused after a hard link or a generated
 module. Modification times alone missed a deployment that keeps them.
 
-**Remaining.** The first processes can differ if a file changes between their imports of it. Refusing that would also refuse a program
-that generates a module at every start.
+**The first processes** could still differ if a file changed between their imports of it. Now the first to load a path publishes a digest of its content, and any
+other that finds different content exits: before it serves, or in an import hook before a step loads the module. Times are not compared, so a program may
+generate the same module at every start.
 
 **Tests.** `test_child_is_not_replaced_after_a_change_of_a_module_that_a_step_imports`,
-`test_child_is_not_replaced_after_a_change_that_keeps_the_time_and_size` and `test_replacement_exits_if_a_module_changes_during_its_startup`.
+`test_child_is_not_replaced_after_a_change_that_keeps_the_time_and_size` and `test_replacement_exits_if_a_module_changes_during_its_startup`, and `test_sources.py`.

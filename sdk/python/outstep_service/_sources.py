@@ -1,17 +1,34 @@
 """Detects whether a new process would run other code than the existing ones."""
 
+import contextlib
 import hashlib
 import json
 import os
 import sys
+import time
+from collections.abc import Sequence
+from importlib.machinery import PathFinder
 from pathlib import Path
+from types import ModuleType
+
+from ._execution import logger
+
+# Another process may be rewriting a generated module, so a differing file is read again.
+_READ_COUNT = 30
+_READ_INTERVAL_SECONDS = 0.1
+
+
+def _read_content_id(path: str) -> str:
+    """A deployment can keep a file's time and size. Extension modules are too large to read."""
+    if path.endswith(".py"):
+        return hashlib.sha256(Path(path).read_bytes()).hexdigest()
+    return str(os.path.getsize(path))
 
 
 def _get_version(path: str) -> tuple[str, float, int]:
-    """A deployment can keep a file's time and size. Extension modules are too large to read."""
     try:
-        digest = hashlib.sha256(Path(path).read_bytes()).hexdigest() if path.endswith(".py") else ""
-        return os.path.realpath(path) + digest, os.path.getmtime(path), os.path.getsize(path)
+        content_id = os.path.realpath(path) + _read_content_id(path)
+        return content_id, os.path.getmtime(path), os.path.getsize(path)
     except OSError:
         return "", 0, 0
 
@@ -37,6 +54,36 @@ class SourceLog:
         staged_path.write_text(json.dumps(self._versions))
         staged_path.replace(staged_path.with_suffix(".sources"))
         self._module_count = len(modules)
+
+    def claim_modules(self) -> None:
+        """Exit if a loaded module differs from that of another process."""
+        self.record_modules()
+        for path in self._versions:
+            self._claim_content(path)
+
+    def find_spec(
+        self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> None:
+        """In sys.meta_path, claim a module before it loads. A reload has `target`."""
+        spec = PathFinder.find_spec(name, path) if target is None else None
+        if spec is not None and spec.origin is not None:
+            self._claim_content(spec.origin)
+
+    def _claim_content(self, path: str) -> None:
+        """The first process to load `path` decides its content. Creating a link is atomic."""
+        link_path = self._directory / f"{hashlib.sha256(os.fsencode(path)).hexdigest()}.module"
+        try:
+            for _ in range(_READ_COUNT):
+                content_id = _read_content_id(path)
+                with contextlib.suppress(FileExistsError):
+                    link_path.symlink_to(content_id)
+                if os.readlink(link_path) == content_id:
+                    return
+                time.sleep(_READ_INTERVAL_SECONDS)
+        except OSError:  # the module has no file, or the service has ended
+            return
+        logger.error("Exiting because %r has changed since another process imported it.", path)
+        os._exit(1)  # a step could catch an exception, and answer without the module
 
     def find_changed_path(self, supervisor_pid: int) -> str | None:
         for log_path in self._directory.glob("*.sources"):

@@ -68,7 +68,7 @@ class _Supervisor:
         self._children: set[asyncio.subprocess.Process] = set()
         self._stop_signal: signal.Signals | None = None
         self._sources = SourceLog(Path(directory))
-        self._sources.record_modules()
+        self._sources.claim_modules()
 
     async def maintain_child(self, index: int) -> None:
         """Run child `index`, and replace it as long as a replacement would run the same code."""
@@ -159,6 +159,8 @@ async def serve_as_child(step: StepFunction, settings: Settings, assignment: str
     sources = SourceLog(Path(directory))
     if is_replacement and (path := sources.find_changed_path(os.getppid())) is not None:
         sys.exit(f"Process {index} is not replaced because {path!r} has changed.")
+    sources.claim_modules()
+    sys.meta_path.insert(0, sources)
     for descriptor in descriptors:
         os.set_inheritable(descriptor, False)
     control, *listeners = (socket.socket(fileno=descriptor) for descriptor in descriptors)

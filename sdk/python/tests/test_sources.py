@@ -1,0 +1,53 @@
+"""The first processes of a service must not run different code."""
+
+import json
+import os
+import signal
+
+import pytest
+from service_process import StartService, wait_until
+
+GENERATING_PROGRAM = """
+    import fcntl
+
+    with open("helper.py", "a") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        file.truncate(0)
+        file.write(f"VERSION = {EXPRESSION}\\n")
+        file.flush()
+        sys.path_importer_cache.clear()
+        import helper
+
+    def step(request):
+        return {"output": helper.VERSION}
+    """
+
+
+def test_service_does_not_start_if_a_module_changes_during_startup(
+    start_service: StartService,
+) -> None:
+    source = GENERATING_PROGRAM.replace("EXPRESSION", "os.getpid()")
+    service = start_service(source, "--processes=2")
+    assert service.process.stdout is not None
+    assert service.process.stdout.readline() == "", "the service has started"
+    assert service.wait_for_exit() == 1
+    assert "helper.py' has changed" in service.read_log()
+
+
+def test_every_process_may_generate_the_same_module(start_service: StartService) -> None:
+    service = start_service(GENERATING_PROGRAM.replace("EXPRESSION", "7"), "--processes=4")
+    assert json.loads(service.call_step()[1]) == {"output": 7}
+
+
+def test_step_does_not_import_another_version_than_another_process(
+    start_service: StartService,
+) -> None:
+    source = "step = lambda request: {'output': [os.getpid(), __import__('helper').VERSION]}"
+    service = start_service(source, "--processes=2")
+    (service.directory / "helper.py").write_text("VERSION = 1")
+    first_pid, _ = json.loads(service.call_step()[1])["output"]
+    (service.directory / "helper.py").write_text("VERSION = 22")
+    os.kill(first_pid, signal.SIGSTOP)
+    with pytest.raises(ConnectionError):
+        service.call_step()
+    wait_until(lambda: "helper.py' has changed" in service.read_log())
