@@ -9,7 +9,10 @@ ends with one is never refused.
 
 **Rejected on paper.** Looking for the byte of a line feed alone would refuse common Chinese characters, which contain it.
 
-**Remaining.** A model tester of the fixes found valid files without a final line break whose last characters also spell a UTF-8 row. They are
-refused, as `TestUTF16TextThatAlsoSpellsAUTF8RowIsAccepted` shows.
+**Regression.** A model tester of the fixes found valid files without a final line break that were refused, because their last characters have the bytes of
+a line feed and any delimiter. If the file is valid UTF-16, those bytes must now spell a complete row, with the file's own delimiter and as many cells as its header.
 
-**Tests.** `TestRowsThatWereAppendedInAnotherEncodingAreRefused` and `TestAgentsFileInTwoEncodingsIsRefused`.
+**Remaining.** A file whose last characters do that, such as two columns that end in 上本町, is byte for byte a file with an appended row. It is refused, with
+the advice to end it with a line break.
+
+**Tests.** `TestRowsThatWereAppendedInAnotherEncodingAreRefused`, `TestUTF16TextThatAlsoSpellsAUTF8RowIsAccepted` and `TestAgentsFileInTwoEncodingsIsRefused`.

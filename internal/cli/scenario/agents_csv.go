@@ -44,6 +44,7 @@ var bareReturnPattern = regexp.MustCompile(`^[^\r\n]*\r[^\r\n]`)
 // scanCSVAgents reads a header and then one agent from each row. It skips rows whose cells are all blank.
 func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter rune, visit agentVisitor) error {
 	lines, scanner := newLineReader(reader), csvScanner{layout: layout, delimiter: delimiter}
+	lines.encoding.delimiter = string(delimiter)
 	rows := csv.NewReader(&cellLimitReader{source: lines, delimiter: byte(delimiter)})
 	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = delimiter, -1, true
 	for {
@@ -70,6 +71,7 @@ func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter r
 		if err := scanner.readRow(line, cells, visit); err != nil {
 			return locateError(path, line, err)
 		}
+		lines.encoding.delimiterCount = len(scanner.names) - 1
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 )
 
+const tailBytes = 4096
+
 var (
 	errMixedEncodings = errors.New("the file seems to have both UTF-8 and UTF-16 rows; " +
 		"save it in one encoding, with a line break at its end")
@@ -21,11 +23,15 @@ type encodingChecker struct {
 	source io.Reader
 	// head has the first two bytes, and tail the last tailBytes.
 	head, tail []byte
+	totalBytes int
+	// A complete row has at least delimiterCount of delimiter. The CSV scanner sets both from its header.
+	delimiter      string
+	delimiterCount int
 }
 
 func (checker *encodingChecker) Read(buffer []byte) (int, error) {
-	const tailBytes = 4096
 	byteCount, err := checker.source.Read(buffer)
+	checker.totalBytes += byteCount
 	checker.head = append(checker.head, buffer[:min(byteCount, 2-len(checker.head))]...)
 	checker.tail = append(checker.tail, buffer[:byteCount]...)
 	checker.tail = checker.tail[:copy(checker.tail, checker.tail[max(0, len(checker.tail)-tailBytes):])]
@@ -41,5 +47,15 @@ func (checker *encodingChecker) isMixed() bool {
 	}
 	end := checker.tail[bytes.LastIndexByte(checker.tail, 0)+1:]
 	_, lastLines, _ := bytes.Cut(end, []byte("\n")) // tail can begin inside a character
-	return utf8.Valid(lastLines) && utf8RowPattern.Match(end)
+	if !utf8.Valid(lastLines) || !utf8RowPattern.Match(end) {
+		return false
+	}
+	if checker.totalBytes%2 == 1 || len(end) == tailBytes || bytes.Contains(end, []byte("\r\n")) {
+		return true
+	}
+	// Many UTF-16 characters contain the byte of a line feed or a delimiter, so only a complete row is evidence.
+	if len(lastLines) == 0 {
+		lastLines = end[len(end)%2:] // without the second byte of a character
+	}
+	return utf8.Valid(lastLines) && bytes.Count(lastLines, []byte(checker.delimiter)) >= checker.delimiterCount
 }

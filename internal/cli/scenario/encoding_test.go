@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
-
-	"outstep/test/fixtures/knownbug"
 )
 
 func scanCSVText(text string) error {
@@ -25,6 +23,10 @@ func TestRowsThatWereAppendedInAnotherEncodingAreRefused(t *testing.T) {
 		for _, text := range []string{
 			encodeText("\ufeffid,job\nada,baker") + "\nbo,smith",
 			encodeText("\ufeffid,job\nada,baker") + strings.Repeat("\r\nbo,pâtissier", 999),
+			encodeText("\ufeffid,job\nada,baker") + "\nbob,smith",
+			encodeText("\ufeffid,job\nada,baker") + "bob,smith\n",
+			encodeText("\ufeffid,job,age\nada,baker,3") + "\r\nbo;smith",
+			encodeText("\ufeffid,job\nada,baker") + "\nbob," + strings.Repeat("ab", 3000) + "\n",
 			encodeText("\ufeffid\nada\n") + "bob\n",
 			"id,job\nada,baker\n" + encodeText("bo,smith"),
 		} {
@@ -37,7 +39,14 @@ func TestRowsThatWereAppendedInAnotherEncodingAreRefused(t *testing.T) {
 }
 
 func TestUTF16TextThatAlsoSpellsAUTF8RowIsAccepted(t *testing.T) {
-	text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id,name\nada,井上三郎")
-	require.NoError(t, err)
-	require.NoError(knownbug.ExpectFailure(t), scanCSVText(text))
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		for _, text := range []string{
+			"id,name\nada,井上三郎", "id,name\nada,山上", "id,mood\nada,fine 😊", "id,x,city\nada,1,上本町", "id\n😊",
+			"id,name\nada,ਗੁਰਪ੍ਰੀਤ",
+		} {
+			encoded, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(text)
+			require.NoError(t, err)
+			assert.NoError(t, scanCSVText(encoded), text)
+		}
+	}
 }

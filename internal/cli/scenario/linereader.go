@@ -20,7 +20,8 @@ var (
 
 // lineReader converts a parser's offsets to line numbers, and bounds the text that the parser buffers for one agent.
 type lineReader struct {
-	source io.Reader
+	source   io.Reader
+	encoding *encodingChecker
 	// pending is the text that was read from offset on. Its first byte is on line.
 	pending bytes.Buffer
 	offset  int64
@@ -28,8 +29,9 @@ type lineReader struct {
 }
 
 func newLineReader(source io.Reader) *lineReader {
-	decoded := transform.NewReader(&encodingChecker{source: source}, unicode.BOMOverride(transform.Nop))
-	return &lineReader{source: decoded, line: 1}
+	encoding := &encodingChecker{source: source}
+	decoded := transform.NewReader(encoding, unicode.BOMOverride(transform.Nop))
+	return &lineReader{source: decoded, encoding: encoding, line: 1}
 }
 
 // Read is called only once the parser has consumed its buffer, so all of pending belongs to the current agent.
