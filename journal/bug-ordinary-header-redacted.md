@@ -8,7 +8,10 @@
 generated. Errors still hide every header value. The rule depends on the environment of a worker, not on the run, so it needs no
 revision.
 
-**Test.** `TestRedaction_KeepsTheValueOfAHeaderThatIsNoKey`.
+At first, a name that ends in `token` always counted, because a key that a person chose does not look generated. Now it counts with a word such as `auth`
+or `access`, and never with one such as `stop`. For any other, neither saving nor redacting is safe, so the response is invalid and the error names the header.
 
-**Still open.** A name that ends in `token` always counts, because a key that a person chose does not look generated.
-`TestValueOfAnOrdinaryHeaderNamedTokenIsNotRedacted` is expected to fail.
+**Cost.** A run whose model echoes such a value pauses until the header is renamed.
+
+**Tests.** `TestRedaction_KeepsTheValueOfAHeaderThatIsNoKey`, `TestRedaction_NeitherAltersNorSavesAValueThatMayBeAKey` and
+`TestValueOfAnOrdinaryHeaderNamedTokenIsNotRedacted`.

@@ -38,7 +38,7 @@ func TestValueOfAnOrdinaryHeaderNamedTokenIsNotRedacted(t *testing.T) {
 	path := w.writeScenario("town", buildScenario(buildAgents(1, nil), 1, model.buildHTTPSettings(nil)))
 	w.runCommand("run", path, "--workers", "1")
 	output := w.exportRecords("town")[1].Output
-	require.Equal(knownbug.ExpectFailure(t), stopToken, output)
+	require.Equal(t, stopToken, output)
 }
 
 func TestPromptThatHasExactlyAContextSizeIsNotRepeated(t *testing.T) {

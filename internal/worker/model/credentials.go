@@ -66,6 +66,8 @@ type credentials struct {
 	secrets []*regexp.Regexp
 	// keys are the secrets that are redacted from successful responses too.
 	keys []*regexp.Regexp
+	// ambiguousTokens are the secrets that make a successful response invalid.
+	ambiguousTokens []ambiguousToken
 }
 
 func newCredentials(address *url.URL, header http.Header) credentials {

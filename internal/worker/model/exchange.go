@@ -113,6 +113,9 @@ func (caller *Caller) postRequest(
 		return response{}, classifyBodyError(target, received, nil, err)
 	}
 	received.body = target.redactKeys(received.body)
+	if err := target.checkAmbiguousTokens(received.body); err != nil {
+		return response{}, classifyBodyError(target, received, nil, err)
+	}
 	return received, nil
 }
 

@@ -14,6 +14,7 @@ import (
 
 // Every configured value is redacted from errors. Redaction from a successful response alters a record, so it needs
 // evidence that the value is a key: a name that means nothing else, or a suggestive name and a generated value.
+// A token of unknown purpose may be a key or ordinary text, so a response that contains its value is refused.
 
 // Shorter credentials are not redacted from messages, where they would match by chance.
 const minSecretBytes = 4
@@ -23,8 +24,10 @@ var placeholderKeyPattern = regexp.MustCompile(`^(.{0,7}|[A-Za-z][a-z]{0,14}|[0-
 
 var (
 	keyNamePattern = regexp.MustCompile(`(?i)(^key|^sig|authorization|(api|access|auth|secret|subscription).?key|` +
-		`token|secret|password|credentials?|signature|jwt|\bauth)$`)
-	labelNamePattern = regexp.MustCompile(`-(Id|Name)$|(Cache|Routing|Partition)-Key$`)
+		`(^|^x|api|access|auth\w*|bearer|private|secret|security|session).?token|` +
+		`secret|password|credentials?|signature|jwt|\bauth)$`)
+	labelNamePattern = regexp.MustCompile(`-(Id|Name)$|(Cache|Routing|Partition)-Key$|` +
+		`(?i:^(x.)?(start|stop|end|[be]os|pad|trace).?token$)`)
 	// markupPattern matches a token of a chat template, such as <|im_end|>.
 	markupPattern = regexp.MustCompile(`^(<.*>|\[.*\])$`)
 	// generatedValuePattern matches what no name or phrase has: a long word, or letters that alternate with digits.
@@ -33,12 +36,29 @@ var (
 
 func (credentials *credentials) addNamedSecret(name, value string) {
 	credentials.addSecrets(value)
-	isGenerated := settings.IsCredentialName(name) && !labelNamePattern.MatchString(name) &&
-		generatedValuePattern.MatchString(value)
-	if (isGenerated || keyNamePattern.MatchString(name)) && !placeholderKeyPattern.MatchString(value) &&
-		!markupPattern.MatchString(value) {
-		credentials.keys = append(credentials.keys, compileSecretPattern(value))
+	if labelNamePattern.MatchString(name) || placeholderKeyPattern.MatchString(value) || markupPattern.MatchString(value) {
+		return
 	}
+	if keyNamePattern.MatchString(name) || settings.IsCredentialName(name) && generatedValuePattern.MatchString(value) {
+		credentials.keys = append(credentials.keys, compileSecretPattern(value))
+	} else if strings.HasSuffix(strings.ToLower(name), "token") {
+		credentials.ambiguousTokens = append(credentials.ambiguousTokens, ambiguousToken{name, compileSecretPattern(value)})
+	}
+}
+
+type ambiguousToken struct {
+	name  string
+	value *regexp.Regexp
+}
+
+func (credentials *credentials) checkAmbiguousTokens(body []byte) error {
+	for _, token := range credentials.ambiguousTokens {
+		if token.value.Match(body) {
+			return fmt.Errorf("the response contains the value of %.64q, which may be a key; stop the model from "+
+				"echoing it, or end that name in -Auth-Token to redact the value, or in -Name to save it", token.name)
+		}
+	}
+	return nil
 }
 
 // addHeaderSecrets also adds each value of a list of parameters, such as cookies.

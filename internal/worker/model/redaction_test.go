@@ -17,12 +17,31 @@ func TestRedaction_KeepsTheValueOfAHeaderThatIsNoKey(t *testing.T) {
 	for _, header := range []string{
 		"X-Session-Name: Stoke-on-Trent-festival-2030", "X-Author: McAllister", "X-Cache-Key: Stoke-on-Trent",
 		"X-Passenger: Mr McAllister", "Cookie: town=Stoke-on-Trent; session=McAllister",
-		"X-Session-Id: sim2-town3-v1", "X-Stop-Token: [/INST_END]",
+		"X-Session-Id: sim2-town3-v1", "X-Stop-Token: [/INST_END]", "X-Stop-Token: Stoke-on-Trent",
+		"X-Trace-Token: sim2-town3-v1",
 	} {
 		caller := newTestCaller(t, spec, environment{urlVariable: spec.Model.Urls[0], headersVariable: header})
 		result, err := caller.Call(t.Context(), newTestAttempt())
 		require.NoError(t, err)
 		assert.Equal(t, `{"says":"`+speech+`"}`, string(result.Public), header)
+	}
+}
+
+func TestRedaction_NeitherAltersNorSavesAValueThatMayBeAKey(t *testing.T) {
+	const value = "END_OF_CONVERSATION"
+	address := startFixedService(t, 200, `{"output":"`+value+`"}`)
+	variables := environment{urlVariable: address, headersVariable: "X-Town-Token: " + value}
+	_, err := newTestCaller(t, newTestSpec(address), variables).Call(t.Context(), newTestAttempt())
+	require.ErrorContains(t, err, "X-Town-Token")
+	var failure *Error
+	require.ErrorAs(t, err, &failure)
+	require.NotContains(t, failure.Message+string(failure.Response), value)
+
+	for _, name := range []string{"X-Town-Auth-Token", "X-Token", "Private-Token"} {
+		variables[headersVariable] = name + ": " + value
+		result, err := newTestCaller(t, newTestSpec(address), variables).Call(t.Context(), newTestAttempt())
+		require.NoError(t, err)
+		require.Contains(t, string(result.Output), redactionMarker)
 	}
 }
 
