@@ -11,9 +11,12 @@ token stays out of session storage, because the next owner can force a reload in
 which the next owner could relay from a later cluster. Forgetting the token after a failed request was rejected without a trial: a listener can take the port
 between two polls.
 
-**Cost.** One more request for each page load and server restart. After a reload, a server restart needs the token again. Proxies, and tunnels to another port, still get the token.
+**Cost.** One more request for each page load and server restart. After a reload, a server restart needs the token again.
 
-**Tests.** `TestThePortsNextOwnerGetsNoValidCredential`.
+**Proxies and tunnels** first still got the token, because a proxy may spread requests over servers that accept different signatures. The page now sends
+one for each server that has answered it. It cannot pin an address there, so a next owner that reaches a server with the same token can relay a challenge, and read
+from that one process.
 
-**Still open.** A proxy may spread a page's requests over several servers, which accept different signatures, and a page on plain
-HTTP outside loopback has no `crypto.subtle`. `TestThePortsNextOwnerGetsNoTokenThroughAProxy` is expected to fail.
+**Tests.** `TestThePortsNextOwnerGetsNoValidCredential`, `TestThePortsNextOwnerGetsNoTokenThroughAProxy` and `TestAPageSignsForEachServerBehindAProxy`.
+
+**Remaining.** A page on plain HTTP outside loopback has no `crypto.subtle`, and sends the token, like every other client without TLS.

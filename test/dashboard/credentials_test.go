@@ -2,13 +2,17 @@ package dashboard
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/rpc/transport"
-	"outstep/test/fixtures/knownbug"
 )
 
 func (town *town) sendRequest(method, path, authorization string) (statusCode int) {
@@ -57,7 +61,25 @@ func TestThePortsNextOwnerGetsNoTokenThroughAProxy(t *testing.T) {
 	target.Store(nil)
 	page.waitForText("#connection-error", "does not answer")
 	authorization := page.recordAuthorization()
-	require.NotContains(knownbug.ExpectFailure(t), authorization, town.cluster.GeneratedToken)
+	require.NotContains(t, authorization, town.cluster.GeneratedToken)
+}
+
+func TestAPageSignsForEachServerBehindAProxy(t *testing.T) {
+	t.Parallel()
+	page, town := startBrowser(t), startCluster(t, transport.Security{})
+	town.submitRun("demo", agents)
+	var requestCount atomic.Int64
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		server := town.cluster.Servers[int(requestCount.Add(1))%len(town.cluster.Servers)]
+		request.SetURL(&url.URL{Scheme: "http", Host: server.Address})
+	}})
+	t.Cleanup(proxy.Close)
+	page.runActions(chromedp.Navigate(proxy.URL + "/?run=demo#token=" + town.cluster.GeneratedToken))
+	page.waitForText("#progress-text", heldProgress)
+	require.NotContains(t, page.recordAuthorization(), town.cluster.GeneratedToken)
+	page.waitForValue(`String(authorization.split(",").length)`, strconv.Itoa(len(town.cluster.Servers)))
+	authorization := page.evaluateScript(t, "authorization")
+	require.Equal(t, http.StatusOK, town.sendRequest("GET", "/v1/cluster/servers", authorization))
 }
 
 // recordAuthorization keeps the latest Authorization header in window.authorization, and returns the next one.

@@ -27,16 +27,23 @@ func formatChallenge(request *http.Request) string {
 }
 
 // IsAuthorized reports whether request has the token, or is a GET of the API with a valid signature.
+// Behind a proxy, a page sends a comma-separated signature for each server that has answered it.
 func IsAuthorized(security transport.Security, request *http.Request) bool {
 	authorization := request.Header.Get("Authorization")
 	if security.IsAuthorized(authorization) {
 		return true
 	}
-	signature, isSigned := strings.CutPrefix(authorization, signatureScheme)
+	signatures, isSigned := strings.CutPrefix(authorization, signatureScheme)
 	if !isSigned || request.Method != http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/") {
 		return false
 	}
 	digest := hmac.New(sha256.New, []byte(security.Token))
 	fmt.Fprint(digest, "dashboard ", formatChallenge(request))
-	return hmac.Equal([]byte(signature), base64.StdEncoding.AppendEncode(nil, digest.Sum(nil)))
+	expected := base64.StdEncoding.AppendEncode(nil, digest.Sum(nil))
+	for signature := range strings.SplitSeq(signatures, ",") {
+		if hmac.Equal([]byte(signature), expected) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,6 +1,6 @@
 // Requests to the server that served the page.
 
-import { acceptChallenge, buildAuthorization } from "./credentials.js";
+import { acceptChallenge, buildAuthorization, maxChallengeCount } from "./credentials.js";
 
 const requestTimeoutMilliseconds = 15_000;
 
@@ -43,8 +43,12 @@ export async function fetchText(path) {
   let response, body;
   try {
     ({ response, body } = await sendRequest(path, authorization));
-    const renewed = response.status === 401 ? await buildAuthorization() : authorization;
-    if (renewed !== authorization) {
+    // Behind a proxy, each attempt can reach a server whose challenge is new.
+    for (let retryCount = 0; response.status === 401 && retryCount < maxChallengeCount; retryCount++) {
+      const renewed = await buildAuthorization();
+      if (renewed === authorization) {
+        break;
+      }
       authorization = renewed;
       ({ response, body } = await sendRequest(path, authorization));
     }

@@ -1,12 +1,15 @@
 // The token, and the Authorization header that the page derives from it.
 //
-// Any local user can listen on a loopback port once its server has exited. So a server that the page reaches directly
+// Any local user can listen on a loopback port once its server or tunnel has exited. So a server that the page reaches
 // over loopback HTTP gets a signature of its challenge, which no later process accepts, and never the token. The token
 // then stays out of sessionStorage too, which a page of the port's next owner could read.
 
+export const maxChallengeCount = 32;
+
 let token = sessionStorage.getItem("token");
-// The server's latest challenge. It is null if the token itself is sent, and undefined until that is decided.
-let challenge = location.protocol === "http:" && isSecureContext ? undefined : null;
+// The latest challenge of each server address. It is null if the token itself is sent, and undefined until that is decided.
+let challenges = isSecureContext ? undefined : null;
+let isProxied = false;
 
 export function isLocal({ hostname }) {
   return /^(localhost|127(\.\d+){3}|0\.0\.0\.0|\[::1?\])$/.test(hostname);
@@ -39,19 +42,21 @@ export function formatTokenFragment() {
 
 /**
  * Takes the Outstep-Challenge header, "ADDRESS NONCE", or null. The first one decides whether the page signs.
- * A later one with another address is ignored, because it may be relayed from a server on another port.
+ * Only a proxy can lead to several servers. Otherwise one with another address is ignored, because it may be relayed.
  */
 export function acceptChallenge(header) {
-  const getAddress = (text) => text?.split(" ")[0];
-  if (challenge === undefined) {
-    const url = URL.parse(`http://${getAddress(header)}`);
-    challenge = url && isLocal(url) && url.port === location.port ? header : null;
-  } else if (challenge && getAddress(header) === getAddress(challenge)) {
-    challenge = header;
+  const address = header?.split(" ")[0];
+  if (challenges === undefined) {
+    const url = header && URL.parse(`http://${address}`);
+    isProxied = url && !(isLocal(url) && url.port === location.port);
+    const isSigning = url && (location.protocol === "http:" || (isLocal(url) && isProxied));
+    challenges = isSigning ? new Map([[address, header]]) : null;
+  } else if (challenges && header && (challenges.delete(address) || isProxied)) {
+    challenges = new Map([...challenges, [address, header]].slice(-maxChallengeCount));
   }
 }
 
-async function signChallenge() {
+async function signChallenge(challenge) {
   const [secret, message] = [token, `dashboard ${challenge}`].map((text) => new TextEncoder().encode(text));
   const key = await crypto.subtle.importKey("raw", secret, { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
   return btoa(String.fromCharCode(...new Uint8Array(await crypto.subtle.sign("HMAC", key, message))));
@@ -59,12 +64,13 @@ async function signChallenge() {
 
 /** Returns the Authorization header, or null. It also saves what the next page load needs to build it. */
 export async function buildAuthorization() {
-  if (token && challenge === null) {
+  if (token && challenges === null) {
     sessionStorage.setItem("token", token);
     return `Bearer ${token}`;
   }
-  if (token && challenge) {
-    sessionStorage.setItem("authorization", `Outstep-Signature ${await signChallenge()}`);
+  if (token && challenges) {
+    const signatures = await Promise.all([...challenges.values()].sort().map(signChallenge));
+    sessionStorage.setItem("authorization", `Outstep-Signature ${signatures.join(",")}`);
   }
   return sessionStorage.getItem("authorization");
 }
