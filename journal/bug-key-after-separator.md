@@ -5,5 +5,6 @@
 **Cause.** Queries were split only at `&`, and a URL whose only secret was its fragment counted as having none.
 
 **Fix.** A parameter with a credential after `;` is a credential as a whole, and so is a fragment that is long or names one.
+That missed a short `#code=KEY`, so a fragment is now also read as a query.
 
-**Test.** `TestKeyInAModelURLIsNotStored`.
+**Tests.** `TestKeyInAModelURLIsNotStored` and `TestShortKeyInTheFragmentOfAModelURLIsNotStored`.

@@ -6,7 +6,10 @@
 
 **Cause.** Only the user information and the query are searched for credentials.
 
-**Still open.** Ordinary endpoints have generated ids in their hosts and paths, so refusing those would break working scenarios.
-No fix was tried. `worker://NAME` keeps a whole URL on the workers.
+**Fix.** `submit` and `run` refuse a URL whose host or path has a long generated value with a provider's prefix, or after a name such as `token`. The
+error advises `worker://NAME`. The client checks this, and only for a URL that the run lacks, so that existing runs and their backups keep working.
 
-**Test.** `TestKeyInThePathOfAModelURLIsNotStored` is expected to fail.
+**Tests.** `TestKeyInThePathOfAModelURLIsNotStored` and `TestHasEmbeddedKey_TellsKeysFromEndpointIDs`.
+
+**Remaining.** A bare generated key has the same form as the id of an ordinary endpoint, which scenarios may contain.
+`TestKeyThatLooksLikeAnEndpointIDIsNotStored` is expected to fail.

@@ -1,8 +1,14 @@
 package cli
 
 import (
+	"context"
+	"slices"
+
+	"outstep/internal/cli/client"
 	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
 	"outstep/internal/worker/model"
+	"outstep/internal/world/settings"
 )
 
 // passModelCredentials moves the credentials in the URLs of spec to the environment,
@@ -17,6 +23,24 @@ func passModelCredentials(spec *pb.RunSpec, allowPlaintext bool) error {
 	}
 	if err != nil {
 		return inputError{err}
+	}
+	return nil
+}
+
+// checkEmbeddedKeys refuses a model URL with a key in its host or path, unless the run has already saved that URL.
+func (submission *submission) checkEmbeddedKeys(ctx context.Context, cluster *client.Client) error {
+	for index, address := range submission.Spec.GetModel().GetUrls() {
+		if !settings.HasEmbeddedKey(address) {
+			continue
+		}
+		saved, err := cluster.GetSpec(ctx, api.RunReference{ID: submission.runID})
+		if err != nil && !client.HasCode(err, api.CodeNotFound) {
+			return err
+		}
+		if !slices.Contains(saved.GetModel().GetUrls(), address) {
+			return newInputError("model.url: URL %d has a key in its host or path, which must stay on the workers: "+
+				"write worker://NAME here, and list NAME=URL in each worker's OUTSTEP_MODEL_URL", index+1)
+		}
 	}
 	return nil
 }

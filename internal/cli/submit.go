@@ -49,6 +49,9 @@ func (submission *submission) register(command *cobra.Command) {
 }
 
 func (submission *submission) submitRun(ctx context.Context, cluster *client.Client) (*api.Submission, error) {
+	if err := submission.checkEmbeddedKeys(ctx, cluster); err != nil {
+		return nil, err
+	}
 	if err := submission.inheritRevision(ctx, cluster); err != nil {
 		return nil, err
 	}

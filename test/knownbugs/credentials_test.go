@@ -70,6 +70,14 @@ func TestKeyInAModelURLIsNotStored(t *testing.T) {
 }
 
 func TestKeyInThePathOfAModelURLIsNotStored(t *testing.T) {
-	spec := submitModelURL(t, cluster.ModelURL+"/"+secret)
-	require.NotContains(knownbug.ExpectFailure(t), spec, secret)
+	require.NotContains(t, submitModelURL(t, cluster.ModelURL+"/"+secret), secret)
+}
+
+func TestShortKeyInTheFragmentOfAModelURLIsNotStored(t *testing.T) {
+	require.NotContains(t, submitModelURL(t, cluster.ModelURL+"#code=hunter2"), "hunter2")
+}
+
+func TestKeyThatLooksLikeAnEndpointIDIsNotStored(t *testing.T) {
+	const key = "0a1b2c3d4e5f60718293a4b5c6d7e8f9"
+	require.NotContains(knownbug.ExpectFailure(t), submitModelURL(t, cluster.ModelURL+"/"+key), key)
 }

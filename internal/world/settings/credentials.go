@@ -24,6 +24,17 @@ var (
 		`(?i)^(model|deployment|engine|(api.?)?version|author|keyword|passenger)(s|.?id|.?name)?$`)
 )
 
+// embeddedKeyPattern matches a long value in a host or path that has the prefix of a provider's keys, or that follows a
+// name for one. Any other generated value may be the id of an ordinary endpoint.
+var embeddedKeyPattern = regexp.MustCompile(`(?:^|[/.;])(?:sk[-_]|hf_|gsk_|xai-|nvapi-|pplx-|r8_|gh[ops]_|AIza|eyJ|` +
+	`(?i:(?:api.?|access.?|auth.?)?(?:key|token|secret)[/=:]))[\w-]*[A-Za-z0-9]{20}`)
+
+// HasEmbeddedKey reports whether the host or path of a model URL evidently contains a key.
+func HasEmbeddedKey(address string) bool {
+	parsed, err := url.Parse(address)
+	return err == nil && embeddedKeyPattern.MatchString(parsed.Host+parsed.Path)
+}
+
 // workerURLPattern matches a model URL that is only a name, for which each worker has the real URL.
 var workerURLPattern = regexp.MustCompile(`^worker://([\w-]{1,64})$`)
 
@@ -98,7 +109,8 @@ func RedactURL(address string) string {
 	}
 	// A fragment is never sent, but would be saved.
 	if redacted := replaceCredentials(parsed, credentialPlaceholder); !haveEqualCredentials(parsed, redacted) ||
-		IsCredentialName(parsed.Fragment) || len(parsed.Fragment) >= minKeyBytes {
+		IsCredentialName(parsed.Fragment) || len(parsed.Fragment) >= minKeyBytes ||
+		NeedsCredentials(&url.URL{RawQuery: parsed.Fragment}) {
 		return redacted.String()
 	}
 	return address

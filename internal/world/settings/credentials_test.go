@@ -46,3 +46,14 @@ func TestRedactURL_KeepsOrdinaryURLs(t *testing.T) {
 		require.False(t, NeedsCredentials(parsed), address)
 	}
 }
+
+func TestHasEmbeddedKey_TellsKeysFromEndpointIDs(t *testing.T) {
+	const generated = "0a1b2c3d4e5f60718293"
+	for address, expected := range map[string]bool{
+		"host/sk-test-" + generated + "/v1": true, "hf_" + generated + ".host": true, "host/api-key/" + generated: true,
+		generated + ".host/v1/" + generated: false, "host/task-" + generated: false,
+		"host/sk-learn-town-model-2030-01-01": false, "host/token/count": false,
+	} {
+		require.Equal(t, expected, HasEmbeddedKey("https://"+address), address)
+	}
+}
