@@ -7,6 +7,14 @@
 **Fix.** Revision 2 refuses a last line that introduces a draft or example, and a later line that begins by taking the object back. The
 patterns know only English, and cannot know every phrase; `structured_output`, the default, leaves no room for prose.
 
-**Test.** `TestReply_DraftInSeveralWordsOrWithdrawnIsRefused`.
+Revision 3 inverts the list for labels. Up to three words before the object that end no sentence are refused in every language, unless all are
+English words for the answer.
 
-`TestDraftLabelInAnotherLanguageIsRecognized` is expected to fail.
+**Cost.** A harmless label such as `Antwort:` costs a retry, which asks for the object without a label.
+
+**Tests.** `TestReply_DraftInSeveralWordsOrWithdrawnIsRefused`, `TestReply_UnknownLabelIsRefusedFromRevision3` and
+`TestDraftLabelInAnotherLanguageIsRecognized`.
+
+**Remaining.** "Das ist nur ein erster Entwurf." and "Das ist meine Antwort." differ only in meaning. A rule that refuses the first without knowing the
+language also refuses the second, and the guide promises that whole sentences are accepted, which a prompt that asks for reasoning needs.
+`TestSentenceThatAnnouncesADraftInAnotherLanguageIsRecognized` is expected to fail.

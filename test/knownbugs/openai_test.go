@@ -172,6 +172,10 @@ func TestTemplateSendsNoFalsePrompt(t *testing.T) {
 }
 
 func TestDraftLabelInAnotherLanguageIsRecognized(t *testing.T) {
-	status := startCluster(t).runWithLabeledReply("Erster Entwurf:")
+	require.Zero(t, startCluster(t).runWithLabeledReply("Erster Entwurf:").SavedSteps, "saved drafts")
+}
+
+func TestSentenceThatAnnouncesADraftInAnotherLanguageIsRecognized(t *testing.T) {
+	status := startCluster(t).runWithLabeledReply("Das ist nur ein erster Entwurf.")
 	require.Zero(knownbug.ExpectFailure(t), status.SavedSteps, "saved drafts")
 }

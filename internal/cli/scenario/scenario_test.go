@@ -129,7 +129,7 @@ max_neighbors: 8
 			Budget:        map[string]float64{"calls": 1000, "prompt_tokens": 2.5, "tokens": 9},
 			Openai: &pb.OpenAI{
 				Model: "small", Prompt: "Act.", Temperature: new(0.0), MaxTokens: 1024, StructuredOutput: true,
-				MaxMemories: 20, Revision: 2,
+				MaxMemories: 20, Revision: 3,
 			},
 		},
 	}}, actual, compareScenarios))

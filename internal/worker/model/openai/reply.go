@@ -47,6 +47,12 @@ var (
 	withdrawalPattern = regexp.MustCompile(
 		`(?im)^\PL*(?:(?:(?:but )?wait|no|hmm+)\s*[,.!…—]|actually\b|on second thought|` +
 			`(?:scratch|ignore|disregard) th)`)
+	// leadInPattern matches the text after the last line break, end of a sentence or token of a chat template.
+	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।>]*\z`)
+	// labelWordPattern matches a word, or about as much of a script that has no spaces.
+	labelWordPattern = regexp.MustCompile(
+		`[\p{Han}\p{Hiragana}\p{Katakana}]{1,2}|[\p{Thai}\p{Lao}\p{Khmer}\p{Myanmar}]{1,5}|[\pL\pM]+`)
+	answerWords = append(strings.Fields("my the object here it is you go i say sure ok okay assistant"), answerTags...)
 	// The object is inside a sentence if its line continues with continuationPattern, or if a word
 	// directly precedes it and more words follow.
 	continuationPattern = regexp.MustCompile(`^[ \t]*(\p{Ll}|[,;?…，？]|\.\.)`)
@@ -193,10 +199,23 @@ func checkProse(before, after string, format replyFormat) error {
 			withdrawalPattern.MatchString(after)) {
 		return errors.New("the text around the JSON object suggests a draft; reply with only the final action")
 	}
+	if format.revision >= 3 && endsWithUnknownLabel(before) {
+		return errors.New("the JSON object has a label, which may mark a draft; reply with the final action, unlabeled")
+	}
 	if continuationPattern.MatchString(after) || lastWordPattern.MatchString(before) && wordPattern.MatchString(after) {
 		return errors.New("the JSON object is inside a sentence, so it may not be the final action")
 	}
 	return nil
+}
+
+// endsWithUnknownLabel reports whether text ends with a few words that form no sentence, and that are not all
+// answerWords. Labels of drafts cannot be listed for every language, so only those of answers are.
+func endsWithUnknownLabel(text string) bool {
+	const maxLabelWords = 3
+	leadIn := leadInPattern.FindString(strings.TrimSpace(text))
+	words := labelWordPattern.FindAllString(strings.ToLower(leadIn), maxLabelWords+1)
+	return len(words) <= maxLabelWords &&
+		slices.ContainsFunc(words, func(word string) bool { return !slices.Contains(answerWords, word) })
 }
 
 // findEnclosingTag returns the name of an element around the object that may be reasoning in an unknown format, or "".

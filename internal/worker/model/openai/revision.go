@@ -17,7 +17,8 @@ import (
 //	   printChecked. More labels mark a draft. Silence leaves public unchanged. Excess initial memories are refused.
 //	   Agents walk as moveAlongRay describes, and no prompt or edit revives a reached destination.
 //	   Truncation is tested as probe.go describes. No fault of a server and no URL changes a retry's request.
-const LatestRevision = 2
+//	3: A label before a reply's object is refused unless it is known to name the answer.
+const LatestRevision = 3
 
 // DependsOnRevision reports whether an earlier revision may allow the scenario that err refuses.
 func DependsOnRevision(err error) bool {

@@ -105,6 +105,24 @@ func TestReply_DraftInSeveralWordsOrWithdrawnIsRefused(t *testing.T) {
 	}
 }
 
+func TestReply_UnknownLabelIsRefusedFromRevision3(t *testing.T) {
+	for before, isAccepted := range map[string]bool{
+		"Erster Entwurf:\n": false, "Bo est là. **Brouillon :** ": false, "下書き：\n```json\n": false,
+		"## Черновик\n": false, "A rough answer:\n": false, "Option 1:\n": false,
+		"**Final answer:**\n": true, "Sure! Here’s my action: ": true, "Ich grüße.\n": true, "好的。": true,
+		"Hier ist meine Antwort:\n": true, "这是我在这一步的行动：": true, "json\n": true, `I think: "Hello."` + "\n": true,
+	} {
+		_, err := parseReply(before+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3})
+		assert.Equal(t, isAccepted, err == nil, "%q: %v", before, err)
+		_, err = parseReply(before+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 2})
+		assert.NoError(t, err, before)
+	}
+	for _, content := range greetings {
+		_, err := parseReply(content, replyFormat{rules: testRules, revision: 3})
+		assert.NoError(t, err, content)
+	}
+}
+
 func TestValidateAgent_RefusesMemoriesThatTheFirstStepWouldDrop(t *testing.T) {
 	adapter := newTestAdapter(t, "Hello")
 	agent := &world.Agent{Private: []byte(`{"memories":[{"text":"a"},{"text":"b"}]}`)}
