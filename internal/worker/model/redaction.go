@@ -36,13 +36,15 @@ var (
 
 func (credentials *credentials) addNamedSecret(name, value string) {
 	credentials.addSecrets(value)
-	if labelNamePattern.MatchString(name) || placeholderKeyPattern.MatchString(value) || markupPattern.MatchString(value) {
+	if labelNamePattern.MatchString(name) || placeholderKeyPattern.MatchString(value) ||
+		markupPattern.MatchString(value) {
 		return
 	}
 	if keyNamePattern.MatchString(name) || settings.IsCredentialName(name) && generatedValuePattern.MatchString(value) {
 		credentials.keys = append(credentials.keys, compileSecretPattern(value))
 	} else if strings.HasSuffix(strings.ToLower(name), "token") {
-		credentials.ambiguousTokens = append(credentials.ambiguousTokens, ambiguousToken{name, compileSecretPattern(value)})
+		token := ambiguousToken{name, compileSecretPattern(value)}
+		credentials.ambiguousTokens = append(credentials.ambiguousTokens, token)
 	}
 }
 
