@@ -110,6 +110,19 @@ func TestRunsShareALimitOfTheirEndpointEqually(t *testing.T) {
 	}
 }
 
+func TestRunsReachTheSeparateLimitsOfTheirKeys(t *testing.T) {
+	service := newServiceWithoutRuns(t, 4, 128)
+	limits := []responder{
+		service.buildRateLimit(100*time.Millisecond, 10, time.Second),
+		service.buildRateLimit(10*time.Millisecond, 100, time.Second),
+	}
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) { return limits[start.Run-1](start) }
+	service.addColdRun(400, 1000, buildModelAt("a"))
+	faster := service.addColdRun(400, 1000, buildModelAt("a"))
+	service.serveCalls(3 * time.Minute)
+	require.Greater(t, service.countSuccessesOfRun(faster, 10*time.Minute), 70*600)
+}
+
 func TestACrowdKeepsItsSlotsWhenAnotherRunBeginsToHang(t *testing.T) {
 	for _, host := range []string{"a", "b"} {
 		for _, share := range []float64{1, 0.3} {

@@ -49,6 +49,7 @@ type Endpoint struct {
 	limits     admission.Limits
 	fixedLimit *fixedLimit
 	backoff    isolationBackoff
+	meter      isolationMeter
 	rejections rejectionSeries
 	starts     recentStarts
 	health
@@ -75,6 +76,9 @@ func (endpoint *Endpoint) ObserveEnd(
 	now time.Duration, end *admission.End, callID uint64, modelLatency time.Duration,
 ) (needsHealthCheck bool) {
 	needsHealthCheck = endpoint.observeOutcome(now, end, callID, modelLatency)
+	if end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED {
+		endpoint.meter.successCount++
+	}
 	end.RetryAfter = GetSharedRetryAfter(end.StepRetryAfter, endpoint.rejectionCount)
 	if endpoint.rejections.observeEnd(now, end, &endpoint.starts) && end.StepRetryAfter > 0 {
 		end.AcceptsNoCall, end.RetryAfter = true, endpoint.rejections.getBanDuration(end.StepRetryAfter)

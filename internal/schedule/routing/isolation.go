@@ -12,7 +12,8 @@ import (
 // A service may limit or fail the calls of only one run, and the endpoint's throttle then slows all of them. So if it
 // delays a run whose calls succeed, each run whose calls fail is isolated: it gets a second controller, which alone
 // sees its failures, and the endpoint's throttle searches for a higher level. If the limit is the endpoint's after
-// all, the other runs soon fail too. That ends the isolation, and the next one waits twice as long.
+// all, the other runs soon fail too. That ends the isolation, and the next one waits twice as long. But they
+// also fail at limits of their own. So an isolation that has raised the endpoint's total rate continues.
 const (
 	// A failure adds 1 to a route's score, and a success takes scorePerSuccess from it. A throttle at a
 	// constant limit causes more failures than that.
@@ -20,6 +21,9 @@ const (
 	minFailingScore, maxFailureScore = 2, 8
 	// These bound the time from a refuted isolation to the next.
 	minIsolationBackoff, maxIsolationBackoff = 15 * time.Second, 10 * time.Minute
+	// A rate of minIsolationGain times the earlier one confirms an isolation for maxIsolationBackoff. A limit of the
+	// endpoint may have risen instead, so it is tested again after that.
+	minIsolationGain = 1.25
 )
 
 // runLimit is the state of that rule for one route.
@@ -32,6 +36,29 @@ type runLimit struct {
 
 // isolationBackoff is its state for one endpoint.
 type isolationBackoff struct{ duration, endTime time.Duration }
+
+// isolationMeter measures an endpoint's successes since an isolation last began or was refuted.
+type isolationMeter struct {
+	startTime    time.Duration
+	successCount int
+	// baseRate, in calls a second, is that between a refutation and the next isolation, or 0.
+	baseRate  float64
+	isRefuted bool
+}
+
+func (meter *isolationMeter) getRate(now time.Duration) float64 {
+	return float64(meter.successCount) / max(now-meter.startTime, time.Second).Seconds()
+}
+
+func (meter *isolationMeter) observeIsolation(now time.Duration) {
+	if meter.isRefuted {
+		*meter = isolationMeter{startTime: now, baseRate: meter.getRate(now)}
+	}
+}
+
+func (meter *isolationMeter) showsGain(now time.Duration) bool {
+	return meter.baseRate > 0 && meter.getRate(now) > minIsolationGain*meter.baseRate
+}
 
 // Isolation limits the calls of one run at one endpoint, in addition to the endpoint's controller.
 type Isolation struct {
@@ -103,6 +130,7 @@ func (endpoint *Endpoint) beginIsolations(now time.Duration, routes []Route) {
 		if route.limit.isolation == nil && route.hasFrequentFailures() && !endpoint.IsRejecting() {
 			route.limit.isolation = &Isolation{Controller: route.table.cluster.newController(nil)}
 			route.limit.isolation.FixConcurrency(math.MaxInt32) // The endpoint's window covers all runs.
+			endpoint.meter.observeIsolation(now)
 			endpoint.UpdateController(func(controller admission.Controller) { controller.DiscardFailures(now) })
 		}
 	}
@@ -112,6 +140,10 @@ func (endpoint *Endpoint) endIsolations(now time.Duration, routes []Route) {
 	isRefuted := !slices.ContainsFunc(routes, func(route Route) bool {
 		return route.limit.isolation == nil && !route.hasFrequentFailures()
 	})
+	if isRefuted && len(routes) > 1 && endpoint.meter.showsGain(now) {
+		endpoint.backoff.duration = 0
+		isRefuted = now-endpoint.meter.startTime >= maxIsolationBackoff
+	}
 	for _, route := range routes {
 		if route.limit.isolation == nil {
 			continue
@@ -119,6 +151,7 @@ func (endpoint *Endpoint) endIsolations(now time.Duration, routes []Route) {
 		if backoff := &endpoint.backoff; isRefuted && now >= backoff.endTime && len(routes) > 1 {
 			backoff.duration = min(max(2*backoff.duration, minIsolationBackoff), maxIsolationBackoff)
 			backoff.endTime = now + backoff.duration
+			endpoint.meter = isolationMeter{startTime: now, isRefuted: true}
 		}
 		limits := route.limit.isolation.GetLimits()
 		if isRefuted || route.limit.failureScore == 0 && !limits.IsThrottled() {
