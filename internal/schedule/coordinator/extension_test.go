@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
@@ -59,4 +61,20 @@ func TestExtensionRestoresTheMovesThatAStandbyLacks(t *testing.T) {
 	require.Equal(t, paused, f.entry.State)
 	require.Equal(t, world.Position{X: 30}, f.core.runs[runUID].schedule.GetState(0).Position)
 	require.EqualValues(t, 30, f.roster.StandbyRuns[0].Spec.Steps)
+}
+
+func TestExtensionSavesTheLedgerOfAnotherRunWithABudget(t *testing.T) {
+	f := newFixture(t)
+	other := proto.CloneOf(f.entry)
+	other.Uid, other.Name, other.Spec.Model.Budget = runUID+1, "other", map[string]float64{"tokens": 1000}
+	f.startCore()
+	f.core.catalog.Put(other)
+	f.core.activateRun(other)
+	f.core.Decide(f.now)
+	f.core.Handle(f.now, UpdateRequested{Run: runUID, Edit: func(entry *pb.Run) error {
+		catalog.ExtendRun(entry, lastStep+1)
+		return nil
+	}})
+	savesLedger := func(command *pb.Command) bool { return command.GetPutLedger().GetRunUid() == other.Uid }
+	require.True(t, slices.ContainsFunc(f.core.Decide(f.now).Commands, savesLedger))
 }

@@ -91,6 +91,16 @@ func (event UpdateRequested) applyTo(core *Core) {
 	}
 }
 
+// saveOtherLedgers precedes an extension. A budget counts the calls of unsaved reports at an assumed cost.
+func (core *Core) saveOtherLedgers(extended *activeRun) {
+	for _, uid := range core.catalog.ListUIDs() {
+		run := core.runs[uid]
+		if run != nil && run != extended && len(run.description.GetSpec().GetModel().GetBudget()) > 0 {
+			core.saveLedger(run)
+		}
+	}
+}
+
 func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, sendReply func(Reply)) {
 	entry, err := proto.CloneOf(core.catalog.Get(event.Run)), catalog.ErrNotFound
 	if entry.IsVisible() {
@@ -123,6 +133,9 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 		onDescribed = core.keepStepOpen(run, world.Step(changedStep))
 	}
 	core.closePredictedSteps(run, entry)
+	if run != nil && entry.GetSpec().GetSteps() > previous.GetSpec().GetSteps() {
+		core.saveOtherLedgers(run)
+	}
 	core.putEntry(entry)
 	if entry.IsActive() && core.runs[event.Run] == nil {
 		core.activateRun(entry) // Its OpenRun follows the entry in the log of shard 0.

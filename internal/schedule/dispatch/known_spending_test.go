@@ -255,3 +255,14 @@ func TestAWaitingTaskIsNoEvidenceOfAHang(t *testing.T) {
 func TestACostJumpKeepsABudgetThatIsNotInTokens(t *testing.T) {
 	require.LessOrEqual(knownbug.ExpectFailure(t), countExcessCallsAfterCostJump(t, "credits"), float64(minTrialCalls))
 }
+
+func TestASavedCallWhoseReportAFailoverLosesCountsAtItsCost(t *testing.T) {
+	fixture := newFixture(t, 1)
+	run := fixture.addIsolatedAgents(1, &pb.Model{
+		Budget: usageMap{"tokens": 100_000}, MaxUsagePerCall: usageMap{"tokens": 2000},
+	})
+	fixture.saveStepsWithUsage(usageMap{"tokens": 50}, fixture.takeOneStart(0))
+	progress := run.ledger.GetProgress()
+	spending := fixture.failOver().ledger.GetEntry().ComputeSpending("tokens", progress)
+	require.EqualValues(knownbug.ExpectFailure(t), 50, spending.EstimateTotal())
+}
