@@ -21,3 +21,7 @@ faulty worker beside a faulty URL, whose failures are then counted against the h
 
 **A third case.** The search for another worker covered only the URL of the step's first refusal, where a faulty URL hides every healthy
 worker. It now covers the URL at which each worker last succeeded (`TestAFaultyWorkerBesideAFaultyURLPausesNoRun`).
+That applies to
+refusals of a connection, an address or credentials, until five workers have refused the step. In a new search of 300 runs for each kind, pauses fell
+from 53 to 27 for certificates, from 53 to 20 for 401, and from 71 to 28 for 404. They stayed at 71 for invalid replies, whose further attempts
+[are paid for](bug-invalid-replies-delayed-the-pause.md). `TestAWorkerWithInvalidRepliesBesideAFaultyURLPausesNoRun` is expected to fail.

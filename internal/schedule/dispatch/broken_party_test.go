@@ -3,6 +3,8 @@ package dispatch
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -165,6 +167,28 @@ func TestRefusalsOnEveryPathStillPauseTheRunSoon(t *testing.T) {
 					})
 				}
 			}
+		}
+	}
+}
+
+func TestInvalidRepliesFromEveryWorkerCostFiveAttemptsAtAStep(t *testing.T) {
+	for _, workerCount := range []int{2, 4, 20} {
+		for _, faultyInterval := range []int{1, 2} {
+			service := newServiceWithoutRuns(t, workerCount, int32(400/workerCount))
+			attemptCounts, random := make([]int, 2000), rand.New(rand.NewPCG(1, 1))
+			service.addColdRun(int32(len(attemptCounts)), 500, buildModelAt("a"))
+			service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+				latency, report := time.Second/2+time.Duration(random.Int64N(int64(time.Second))), &pb.CallReport{}
+				if start.Step >= 3 && int(start.Agent)%faultyInterval == 0 {
+					attemptCounts[start.Agent]++
+					_, report = refusalsByName["not JSON"](start)
+				}
+				return latency, report
+			}
+			service.serveCalls(time.Minute)
+			require.Len(t, service.Pauses, 1)
+			assert.Equal(t, maxInvalidCount, slices.Max(attemptCounts),
+				"workerCount=%d, faultyInterval=%d", workerCount, faultyInterval)
 		}
 	}
 }

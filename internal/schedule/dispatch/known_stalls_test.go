@@ -198,7 +198,7 @@ func TestARunGetsSlotsFromOneThatWasNeverAnswered(t *testing.T) {
 	require.Positive(knownbug.ExpectFailure(t), service.serveCalls(defaultTimeout/2))
 }
 
-func TestAFaultyWorkerBesideAFaultyURLPausesNoRun(t *testing.T) {
+func countPausesWithFaultyWorkerAndURL(t *testing.T, refusalName string) int {
 	pauseCount, respondWithError := 0, buildRefusal(pb.Outcome_OUTCOME_FAILED, 500)
 	for _, shape := range townShapes {
 		for _, healthyDuration := range []time.Duration{0, 10 * time.Second} {
@@ -209,7 +209,7 @@ func TestAFaultyWorkerBesideAFaultyURLPausesNoRun(t *testing.T) {
 			service.serveCalls(10 * time.Second)
 			service.injectFault(func(start Start) (time.Duration, *pb.CallReport) {
 				if start.Worker == 2 {
-					return refusalsByName["TLS"](start)
+					return refusalsByName[refusalName](start)
 				}
 				return respondWithError(start)
 			}, func(start Start) bool { return start.Worker == 2 || start.URLIndex == 1 })
@@ -217,7 +217,19 @@ func TestAFaultyWorkerBesideAFaultyURLPausesNoRun(t *testing.T) {
 			pauseCount += len(service.Pauses)
 		}
 	}
-	require.Zero(t, pauseCount)
+	return pauseCount
+}
+
+func TestAFaultyWorkerBesideAFaultyURLPausesNoRun(t *testing.T) {
+	require.Zero(t, countPausesWithFaultyWorkerAndURL(t, "TLS"))
+}
+
+func TestAWorkerWithoutAKeyBesideAFaultyURLPausesNoRun(t *testing.T) {
+	require.Zero(t, countPausesWithFaultyWorkerAndURL(t, "401"))
+}
+
+func TestAWorkerWithInvalidRepliesBesideAFaultyURLPausesNoRun(t *testing.T) {
+	require.Zero(knownbug.ExpectFailure(t), countPausesWithFaultyWorkerAndURL(t, "not JSON"))
 }
 
 // countLateSuccesses covers the last 30 of 120 s in which 85% of calls are rejected after varying delays.
@@ -241,4 +253,12 @@ func TestARunKeepsAdvancingWhenMostCallsAreRejectedAtRandom(t *testing.T) {
 
 func TestRandomRejectionsAreAlwaysRecognizedWithinTwoMinutes(t *testing.T) {
 	require.Greater(knownbug.ExpectFailure(t), countLateSuccesses(t, 82), 5*30)
+}
+
+func TestManyAdjacentRejectedStepsOfASlowRunDoNotStopTheOthers(t *testing.T) {
+	service, model := newServiceWithoutRuns(t, 2, 16), buildModelAt("a")
+	model.MaxCallsPerSecond = 1
+	service.addColdRun(200, 1000, model)
+	service.injectFault(buildRejection(time.Minute), func(start Start) bool { return start.Agent/10 == 1 })
+	require.Greater(knownbug.ExpectFailure(t), service.serveCalls(5*time.Minute), 150)
 }

@@ -30,12 +30,20 @@ func (call *call) getPathKey() pathKey { return pathKey{WorkerID(call.worker.ID)
 type pathRefusals struct {
 	count int
 	// thresholdTime is when count reached routing.FailureThreshold.
-	thresholdTime time.Duration
+	thresholdTime, lastTime time.Duration
 }
 
 func isRefusal(report *pb.CallReport) bool {
 	return report.GetOutcome() == pb.Outcome_OUTCOME_INVALID && !report.GetIsTruncationProbe() ||
 		report.GetOutcome() == pb.Outcome_OUTCOME_FATAL && report.GetHttpStatus() == 0 && !report.MayBeBilled()
+}
+
+// isReplyToStep reports whether a refusal concerns the request's body, and not its credentials, address or connection.
+func isReplyToStep(report *pb.CallReport) bool {
+	const statusBadRequest, statusTooLarge, statusUnprocessable = 400, 413, 422
+	status := report.GetHttpStatus()
+	return status/100 == statusOK/100 || status >= minServerErrorStatus ||
+		status == statusBadRequest || status == statusTooLarge || status == statusUnprocessable
 }
 
 // countRefusal suspends a path that is blamed, and reports whether it is.
@@ -45,6 +53,7 @@ func (run *Run) countRefusal(now time.Duration, call *call, report *pb.CallRepor
 		return false
 	}
 	refusals := run.retries.refusalsByPath[key]
+	refusals.lastTime = now
 	if refusals.count < routing.FailureThreshold {
 		refusals.thresholdTime = now
 	}
@@ -106,7 +115,7 @@ func (run *Run) hasOtherWorker(key pathKey, includesIdle bool) bool {
 	return false
 }
 
-// hasServingWorkerExcept reports whether another worker's latest success was at one of the run's URLs, whichever,
+// hasServingWorkerExcept reports whether another worker's latest success was at any of the run's URLs,
 // and its path there has not failed since.
 func (run *Run) hasServingWorkerExcept(excludedIDs map[WorkerID]bool) bool {
 	for id, other := range run.dispatcher.workers {
@@ -117,6 +126,46 @@ func (run *Run) hasServingWorkerExcept(excludedIDs map[WorkerID]bool) bool {
 		}
 	}
 	return false
+}
+
+// areAllWorkersRefusing reports whether every worker, or at least maxFailureCount of them, has had a refusal since
+// both minTime and the run's latest success, and no other is making a call of the run.
+func (run *Run) areAllWorkersRefusing(minTime time.Duration) bool {
+	minTime = max(minTime, run.retries.lastSuccessTime)
+	isRefusing := map[WorkerID]bool{}
+	for key, refusals := range run.retries.refusalsByPath {
+		if refusals.lastTime > minTime && run.dispatcher.workers[key.workerID] != nil {
+			isRefusing[key.workerID] = true
+		}
+	}
+	isRunning := func(call *call) bool { return call.run == run && call.state == callRunning }
+	for id, other := range run.dispatcher.workers {
+		if !isRefusing[id] && slices.ContainsFunc(other.calls, isRunning) {
+			return false
+		}
+	}
+	return len(isRefusing) >= min(len(run.dispatcher.workers), maxFailureCount)
+}
+
+// isInvalidEverywhere decides whether an invalid response pauses the run. Each further attempt at a reply is paid for,
+// and so are those of all other steps meanwhile. So it tries no more workers once the run's other calls exclude them.
+func (run *Run) isInvalidEverywhere(now time.Duration, failed *call, report *pb.CallReport) bool {
+	retry, isReply := run.agents[failed.Agent].retry, isReplyToStep(report)
+	workerCount := len(slices.Compact(slices.Sorted(slices.Values(retry.replyWorkerIDs))))
+	if isReply && len(retry.replyWorkerIDs) >= maxInvalidCount && !run.hasUntriedRequest(now, retry) &&
+		(workerCount >= maxInvalidCount || run.areAllWorkersRefusing(retry.refused.firstTime)) {
+		return true
+	}
+	success := failed.worker.lastSuccess
+	isPathServing := isReply && success.endpoint == failed.endpoint && success.time > failed.startTime
+	return run.isRefusedEverywhere(now, retry, maxInvalidCount) &&
+		(isPathServing || !run.requestRetest(now, retry, failed))
+}
+
+// hasUntriedRequest reports whether the step's replyChain is incomplete, or another URL may serve it.
+func (run *Run) hasUntriedRequest(now time.Duration, retry *retryState) bool {
+	return 0 < retry.chain.length && retry.chain.length < retry.getMaxChainLength() ||
+		!run.servesOtherSteps(retry) && len(run.listUntriedRoutes(now, retry)) > 0
 }
 
 // isRefusedEverywhere reports whether a step has had minCount refusals that no worker or URL explains. They must
@@ -136,13 +185,12 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 	switch {
 	case retry.refused.hasLasted(now, run.model.GetRetryTimeout().AsDuration()):
 		return true
-	case 0 < retry.chain.length && retry.chain.length < retry.getMaxChainLength(),
-		!isModelWorking && len(run.listUntriedRoutes(now, retry)) > 0:
+	case run.hasUntriedRequest(now, retry):
 		return false
 	case len(workerIDs) >= maxFailureCount:
 		return true
 	case len(unexplained) < minCount,
-		retry.keyVariant == 0 && run.hasServingWorkerExcept(workerIDs): // Without a response, attempts cost nothing.
+		len(retry.replyWorkerIDs) == 0 && len(workerIDs) < maxInvalidCount && run.hasServingWorkerExcept(workerIDs):
 		return false
 	}
 	first := unexplained[0]

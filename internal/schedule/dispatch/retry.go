@@ -42,6 +42,8 @@ type retryState struct {
 	// such rejection, or else the first, was at overtakenTime.
 	overtakenCount int
 	overtakenTime  time.Duration
+	// replyWorkerIDs has the worker of each failure in refused for which isReplyToStep holds.
+	replyWorkerIDs []WorkerID
 	// refusals has the path of each failure in refused.
 	refusals        []pathKey
 	triedURLIndexes []int32
@@ -218,6 +220,9 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 	if isRefusal(report) {
 		retry.refused.addFailure(now)
 		retry.refusals = append(retry.refusals, failed.getPathKey())
+		if isReplyToStep(report) {
+			retry.replyWorkerIDs = append(retry.replyWorkerIDs, retry.lastWorkerID)
+		}
 	}
 	switch report.GetOutcome() {
 	case pb.Outcome_OUTCOME_FAILED:
@@ -241,8 +246,7 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 		}
 	case pb.Outcome_OUTCOME_INVALID:
 		run.recordInvalidResponse(now, retry, failed, report)
-		if isRefusal(report) && run.isRefusedEverywhere(now, retry, maxInvalidCount) &&
-			!run.requestRetest(now, retry, failed) {
+		if isRefusal(report) && run.isInvalidEverywhere(now, failed, report) {
 			pauseRun(fmt.Sprintf("%d invalid responses", retry.refused.count))
 		}
 	case pb.Outcome_OUTCOME_FATAL:
