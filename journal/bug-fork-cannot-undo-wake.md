@@ -1,13 +1,21 @@
-# A fork of a fork cannot undo a wake
+# A fork of a fork could not undo a wake
 
-**Found by.** a model that compared random scenarios with an independent lockstep loop.
+**Found by** a model that compared random scenarios with an independent lockstep loop.
 
-**Symptom.** An edit wakes an idle agent. A second fork at the same step undoes the edit, but the agent is still called, so the
-records differ from those of the net edits.
+**Symptom.** An edit woke an idle agent. A second fork at the same step undid the edit, but the agent was still called, so the
+records differed from those of the net edits. A neighbor that was moved away and back also counted as new.
 
-**Cause.** The first fork stores the idle period as ended, and has no input of the previous step to compare with.
+**Cause.** The first fork stored the idle period as ended, and had no input of the previous step to compare with.
 [effects-edge-cases](effects-edge-cases.md) has the details.
 
-**Still open.** A fork would have to store its origin's states and idle periods beside the edited ones. That was not built.
+**Fix.** A fork records which agents a neighbor woke, and the name and a digest of the ancestor that has the previous input. A second fork reads
+that ancestor, restores those periods and repeats the test. If the ancestor is gone, the first fork's input still decides most cases: it has
+the cause of each wake, and for every sleeping agent a subset of the true input. Any other case is refused, so no result depends on a deletion.
 
-**Test.** `TestForkOfAForkCanUndoAWake` is expected to fail.
+**Rejected on paper.** The ancestor's uid as its identity, since a restore changes it. A second snapshot in each fork, which is exact
+without the ancestor, but needs a new kind of record in the store and in backups.
+
+**Cost.** One bit for each agent in the fork's spec, a second snapshot read, and the refusal. A fork of an earlier release has no such record until
+it is resubmitted while its origin exists. Until then it keeps its rule, as does each existing fork of it.
+
+**Test.** `TestForksAtOneStepWakeTheAgentsThatTheirNetEditsWake`. It replaces a test that asserted the old calls for the same edits.

@@ -31,8 +31,11 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	if err != nil {
 		return err
 	}
-	if recorded := submission.Spec.GetOrigin(); recorded != nil {
-		recorded.HistoryId = snapshot.GetHistoryID()
+	// An existing fork without a recorded test has taken its origin's periods as they were.
+	if isNew || submission.Spec.GetOrigin().GetWakeTest() != nil {
+		if err := snapshot.UndoWakeTest(ctx, cluster); err != nil {
+			return err
+		}
 	}
 	if err := submission.Edits.ClearReachedDestinations(submission.Spec, snapshot.Agents); err != nil {
 		return err
@@ -53,8 +56,12 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	}
 	err = cmp.Or(err, snapshot.CarryCounters(submission.Spec, agents),
 		snapshot.CheckIdlePeriods(submission.Spec.GetRules(), agents))
-	if err != nil {
+	wakeTest, wakeErr := snapshot.WakeAgents(submission.Spec.GetRules(), agents)
+	if err := cmp.Or(err, wakeErr); err != nil {
 		return newInputError("from: step %d of run %q: %w", submission.From.Step, origin.ID, err)
+	}
+	if recorded := submission.Spec.GetOrigin(); recorded != nil {
+		recorded.HistoryId, recorded.WakeTest = snapshot.GetHistoryID(), wakeTest
 	}
 	if shortenedCount := snapshot.TrimIdlePeriods(submission.Spec.GetRules(), agents); shortenedCount > 0 {
 		submission.command.PrintErrf("Idle periods that end early, before a move that the new world, max_speed, "+
@@ -99,6 +106,7 @@ func (submission *submission) findSnapshotSource(
 		if origin.ID != submission.runID {
 			submission.Spec.Origin = &pb.ForkOrigin{
 				Run: origin.ID, Uid: origin.UID, RewindId: origin.RewindID, EditsDigest: editsDigest,
+				WakeTest: saved.GetWakeTest(),
 			}
 		}
 		return origin, isNew, nil

@@ -1424,7 +1424,9 @@ type ForkOrigin struct {
 	// SHA-256 of the edits, or empty without any.
 	EditsDigest []byte `protobuf:"bytes,4,opt,name=edits_digest,json=editsDigest,proto3" json:"edits_digest,omitempty"`
 	// The Outstep-History header of the states. Unlike rewind_id, it also changes if the origin repeats lost steps.
-	HistoryId     string `protobuf:"bytes,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId string `protobuf:"bytes,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// Absent if no agent could wake, and in the forks of releases that did not record it.
+	WakeTest      *WakeTest `protobuf:"bytes,6,opt,name=wake_test,json=wakeTest,proto3" json:"wake_test,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1494,6 +1496,77 @@ func (x *ForkOrigin) GetHistoryId() string {
 	return ""
 }
 
+func (x *ForkOrigin) GetWakeTest() *WakeTest {
+	if x != nil {
+		return x.WakeTest
+	}
+	return nil
+}
+
+// WakeTest describes how the idle periods of a fork's initial states were tested against its first input.
+type WakeTest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nearest ancestor that has the previous input.
+	Run string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// SHA-256 of that input and of the run's idle periods. Unlike a uid, it survives a restore.
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// A big-endian integer. Bit i is set if a neighbor, and no edit of its own, has ended the period of agent i.
+	WokenAgents   []byte `protobuf:"bytes,3,opt,name=woken_agents,json=wokenAgents,proto3" json:"woken_agents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WakeTest) Reset() {
+	*x = WakeTest{}
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WakeTest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WakeTest) ProtoMessage() {}
+
+func (x *WakeTest) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WakeTest.ProtoReflect.Descriptor instead.
+func (*WakeTest) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *WakeTest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *WakeTest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *WakeTest) GetWokenAgents() []byte {
+	if x != nil {
+		return x.WokenAgents
+	}
+	return nil
+}
+
 // ParamChange replaces RunSpec.params in the requests of a step and of later ones.
 type ParamChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1505,7 +1578,7 @@ type ParamChange struct {
 
 func (x *ParamChange) Reset() {
 	*x = ParamChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	mi := &file_outstep_v1_run_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1590,7 @@ func (x *ParamChange) String() string {
 func (*ParamChange) ProtoMessage() {}
 
 func (x *ParamChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	mi := &file_outstep_v1_run_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1603,7 @@ func (x *ParamChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParamChange.ProtoReflect.Descriptor instead.
 func (*ParamChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ParamChange) GetStep() int32 {
@@ -1577,7 +1650,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[14]
+	mi := &file_outstep_v1_run_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1662,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[14]
+	mi := &file_outstep_v1_run_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1675,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -1874,7 +1947,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\rcounter_names\x18\x0e \x03(\tR\fcounterNames\x12<\n" +
 	"\rparam_changes\x18\x0f \x03(\v2\x17.outstep.v1.ParamChangeR\fparamChanges\x12%\n" +
 	"\x0eearlier_totals\x18\x10 \x03(\fR\rearlierTotals\x12.\n" +
-	"\x06origin\x18  \x01(\v2\x16.outstep.v1.ForkOriginR\x06origin\"\x8f\x01\n" +
+	"\x06origin\x18  \x01(\v2\x16.outstep.v1.ForkOriginR\x06origin\"\xc2\x01\n" +
 	"\n" +
 	"ForkOrigin\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
@@ -1882,7 +1955,12 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\trewind_id\x18\x03 \x01(\tR\brewindId\x12!\n" +
 	"\fedits_digest\x18\x04 \x01(\fR\veditsDigest\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x05 \x01(\tR\thistoryId\"9\n" +
+	"history_id\x18\x05 \x01(\tR\thistoryId\x121\n" +
+	"\twake_test\x18\x06 \x01(\v2\x14.outstep.v1.WakeTestR\bwakeTest\"W\n" +
+	"\bWakeTest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12!\n" +
+	"\fwoken_agents\x18\x03 \x01(\fR\vwokenAgents\"9\n" +
 	"\vParamChange\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x16\n" +
 	"\x06params\x18\x02 \x01(\tR\x06params\"\xe4\a\n" +
@@ -1944,7 +2022,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
@@ -1963,65 +2041,67 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(*ModelChange)(nil),         // 14: outstep.v1.ModelChange
 	(*RunSpec)(nil),             // 15: outstep.v1.RunSpec
 	(*ForkOrigin)(nil),          // 16: outstep.v1.ForkOrigin
-	(*ParamChange)(nil),         // 17: outstep.v1.ParamChange
-	(*Model)(nil),               // 18: outstep.v1.Model
-	nil,                         // 19: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 20: outstep.v1.Reruns.UsageEntry
-	nil,                         // 21: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 22: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 23: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 24: outstep.v1.Reservation.MaxCostsEntry
-	nil,                         // 25: outstep.v1.Reservation.CostCeilingsEntry
-	nil,                         // 26: outstep.v1.Reservation.UnreservedAmountsEntry
-	nil,                         // 27: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 28: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 29: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 30: outstep.v1.Model.BudgetEntry
-	nil,                         // 31: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 32: outstep.v1.Model.MaxUsagePerCallEntry
-	(*OpenAI)(nil),              // 33: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 34: google.protobuf.Duration
+	(*WakeTest)(nil),            // 17: outstep.v1.WakeTest
+	(*ParamChange)(nil),         // 18: outstep.v1.ParamChange
+	(*Model)(nil),               // 19: outstep.v1.Model
+	nil,                         // 20: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 21: outstep.v1.Reruns.UsageEntry
+	nil,                         // 22: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 23: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 24: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 25: outstep.v1.Reservation.MaxCostsEntry
+	nil,                         // 26: outstep.v1.Reservation.CostCeilingsEntry
+	nil,                         // 27: outstep.v1.Reservation.UnreservedAmountsEntry
+	nil,                         // 28: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 29: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 30: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 31: outstep.v1.Model.BudgetEntry
+	nil,                         // 32: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 33: outstep.v1.Model.MaxUsagePerCallEntry
+	(*OpenAI)(nil),              // 34: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 35: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
 	15, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
 	14, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	19, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	20, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	8,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	6,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	20, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	21, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	22, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	23, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	24, // 10: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
-	25, // 11: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
-	26, // 12: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
-	27, // 13: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	28, // 14: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	29, // 15: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	21, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	22, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	23, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	24, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	25, // 10: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
+	26, // 11: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
+	27, // 12: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
+	28, // 13: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	29, // 14: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	30, // 15: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
 	10, // 16: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
 	9,  // 17: outstep.v1.Ledger.rejected_step:type_name -> outstep.v1.RejectedStep
 	13, // 18: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
 	1,  // 19: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	18, // 20: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	17, // 21: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	19, // 20: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	18, // 21: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
 	16, // 22: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
-	2,  // 23: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	33, // 24: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	34, // 25: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	34, // 26: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	30, // 27: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	31, // 28: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	32, // 29: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	3,  // 30: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	7,  // 31: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	12, // 32: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	11, // 33: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	17, // 23: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
+	2,  // 24: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	34, // 25: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	35, // 26: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	35, // 27: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	31, // 28: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	32, // 29: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	33, // 30: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	3,  // 31: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	7,  // 32: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	12, // 33: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	11, // 34: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -2037,7 +2117,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

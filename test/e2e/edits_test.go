@@ -114,8 +114,7 @@ func TestEditThatUndoesTheCauseOfAWakeKeepsTheIdlePeriod(t *testing.T) {
 	}
 }
 
-// A fork does not store its origin's last input, so its own first input is the baseline of a second fork's wake test.
-func TestAForkAtTheFirstStepOfAForkCannotUndoAWake(t *testing.T) {
+func TestForksAtOneStepWakeTheAgentsThatTheirNetEditsWake(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, script{"ada/1": `{"idle":{"steps":4}}`}.respond)
@@ -130,7 +129,25 @@ func TestAForkAtTheFirstStepOfAForkCannotUndoAWake(t *testing.T) {
 		return fork
 	}
 	const restoreNeighbor = `{"id":"bo","x":41,"public":1}`
-	submitFork(origin, restoreNeighbor, 6)
-	submitFork(submitFork(origin, `{"id":"bo","public":2}`, 4, 5, 6), restoreNeighbor, 4, 5, 6)
-	submitFork(submitFork(origin, `{"id":"bo","x":0}`, 6), restoreNeighbor, 4, 5, 6)
+	direct := submitFork(origin, restoreNeighbor, 6)
+	changed := submitFork(origin, `{"id":"bo","public":2}`, 4, 5, 6)
+	moved := submitFork(origin, `{"id":"bo","x":0}`, 6)
+	const addVisitor = `{"id":"a","x":0,"y":0}` // It shifts every index.
+	for _, parent := range []*run{changed, moved, submitFork(changed, `{"id":"bo","public":3}`, 4, 5, 6)} {
+		require.Equal(t, direct.runCommand("export"), submitFork(parent, restoreNeighbor, 6).runCommand("export"))
+	}
+	submitFork(submitFork(changed, addVisitor, 4, 5, 6), restoreNeighbor, 6)
+	submitFork(submitFork(changed, `{"id":"ada"}`, 4, 5, 6), restoreNeighbor, 4, 5, 6)
+
+	backupPath := filepath.Join(t.TempDir(), "origin.backup")
+	origin.runCommand("backup", "--output", backupPath)
+	origin.runCommand("delete", "--yes")
+	for _, parent := range []*run{changed, moved, submitFork(changed, addVisitor, 4, 5, 6)} {
+		command := cluster.startCommand(t, "submit", parent.writeEditedFork(path, 3, restoreNeighbor))
+		command.requireExit(2, `whether idle agent "ada" wakes depends on run "`+origin.id)
+		submitFork(parent, restoreNeighbor+"\n"+`{"id":"ada"}`, 4, 5, 6)
+	}
+	submitFork(moved, addVisitor, 6)
+	cluster.startCommand(t, "restore", backupPath).requireExit(0)
+	submitFork(changed, restoreNeighbor, 6)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"outstep/internal/cli/client"
+	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
@@ -18,10 +19,10 @@ type Snapshot struct {
 	originRules world.Rules
 	// Agents has the rest of each idle period that covers the next step.
 	Agents []world.Agent
-	// The input of step had these states. They are nil if no agent can wake.
-	previousPositions  []world.Position
-	previousPublics    [][]byte
-	previousAttributes []world.Attributes
+	// baseline is nil if no agent can wake.
+	baseline *wakeBaseline
+	// originWakeTest is nil unless step is the origin's first.
+	originWakeTest *pb.WakeTest
 	// earlierTotals ends with the totals of step - 1.
 	earlierTotals []world.Counters
 	// history guards the first and the last read of the origin, and so those in between.
@@ -41,6 +42,9 @@ func ReadSnapshot(
 		return nil, err
 	}
 	snapshot := &Snapshot{origin: origin.RunReference, step: step, originRules: spec.GetRules()}
+	if step == origin.FirstStep {
+		snapshot.originWakeTest = spec.GetOrigin().GetWakeTest()
+	}
 	selection := api.Selection{FirstStep: step, LastStep: step, Omitted: api.Omission{Output: true, Costs: true}}
 	guardedCtx := client.WithHistoryGuard(ctx, &snapshot.history)
 	err = cluster.ScanStoredRecords(guardedCtx, origin.RunReference, selection, func(record *world.Record) error {
@@ -50,25 +54,30 @@ func ReadSnapshot(
 	if err == nil {
 		err = snapshot.readEarlierTotals(ctx, cluster)
 	}
-	if err != nil || !slices.ContainsFunc(snapshot.Agents, canWake) {
+	if err != nil || snapshot.originWakeTest == nil && !slices.ContainsFunc(snapshot.Agents, canWake) {
 		return snapshot, err
 	}
 	// The origin has no input for its first step. But a period in its initial records has passed the wake test
 	// against that input, so the neighbors that the origin's rules give at this very step are known not to be new.
+	baseline := &wakeBaseline{runID: origin.ID, rules: snapshot.originRules, ids: ids}
 	previousStep := max(step-1, origin.FirstStep)
 	selection.FirstStep, selection.LastStep, selection.Omitted.Private = previousStep, previousStep, true
 	err = cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
-		snapshot.previousPositions = append(snapshot.previousPositions, record.Position)
-		snapshot.previousAttributes = append(snapshot.previousAttributes, slices.Clone(record.Attributes))
+		baseline.positions = append(baseline.positions, record.Position)
+		baseline.attributes = append(baseline.attributes, slices.Clone(record.Attributes))
 		public := snapshot.Agents[record.Agent].Public
 		if !bytes.Equal(public, record.Public.Bytes) {
 			public = bytes.Clone(record.Public.Bytes)
 		}
-		snapshot.previousPublics = append(snapshot.previousPublics, public)
+		baseline.publics = append(baseline.publics, public)
 		return nil
 	})
-	if err != nil || snapshot.mayHaveEffects() { // ScanMessages makes the last read.
-		return snapshot, err
+	if err != nil {
+		return nil, err
+	}
+	snapshot.baseline, baseline.digest = baseline, baseline.computeDigest(snapshot.Agents)
+	if snapshot.mayHaveEffects() { // ScanMessages makes the last read.
+		return snapshot, nil
 	}
 	selection.FirstStep, selection.LastStep, selection.Agents = step, step, []api.AgentRange{{0, 1}}
 	return snapshot,
