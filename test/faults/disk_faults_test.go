@@ -85,19 +85,22 @@ func buildDiskReplacement(replace func(*cluster.Process)) func(*harness, *cluste
 // replaceDiskWithoutLeader leaves the latest steps only on a server that is down.
 // If the server that lost them votes for the one that never had them, they are lost.
 func replaceDiskWithoutLeader(h *harness, replace func(*cluster.Process)) {
-	h.allowOneDuplicatePerAgent()
 	leader, followers := h.FindReplicas(0)
-	damaged, lagging := followers[0], followers[1]
+	replaceDiskWithoutHolder(h, leader, followers[0], followers[1], replace)
+}
+
+func replaceDiskWithoutHolder(h *harness, holder, damaged, lagging *cluster.Process, replace func(*cluster.Process)) {
+	h.allowOneDuplicatePerAgent()
 	h.Isolate(lagging)
 	backUpServer(h, damaged)
 	h.recorder.RecordOutage(func() {
 		// The lagging server restarts so that it never receives the bytes held back by the partition.
-		cluster.Kill(leader, damaged, lagging)
+		cluster.Kill(holder, damaged, lagging)
 		h.HealNetwork()
 		replace(damaged)
 		startProcesses(damaged, lagging)
 		sleepThroughElections(h)
-		leader.Start()
+		holder.Start()
 	})
 }
 

@@ -24,7 +24,8 @@ const removalPattern = "removed from the cluster|has been decommissioned"
 
 var membershipFaults = slices.Concat(
 	listMoveCases(), healingCases, growthCases, lostMajorityCases, upgradeCases, listFiveReplicaCases(),
-	listHungDiskCases(), identityCases, jointCrashCases, randomHangCases, hungMajorityCases, partialHangCases)
+	listHungDiskCases(), identityCases, jointCrashCases, randomHangCases, hungMajorityCases, partialHangCases,
+	staleMapCases)
 
 // listMembershipCases gives every fourth case idle periods.
 func listMembershipCases() (cases []targetedFault) {

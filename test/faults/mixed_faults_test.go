@@ -124,17 +124,21 @@ func runRandomRounds(h *harness, inject func(*harness, *rand.Rand, *cluster.Proc
 	random := h.newRandom("")
 	for range roundCount {
 		erasable := h.Servers[random.IntN(h.serverCount)]
-		h.recorder.RecordOutage(func() {
-			for range faultsPerRound {
-				h.allowOneDuplicatePerAgent()
-				inject(h, random, erasable)
-				time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
-			}
-			repairFaults(h)
-		})
-		h.WaitUntilReady()
+		runRandomRound(h, random, faultsPerRound, func() { inject(h, random, erasable) })
 		requireRecovery()
 	}
+}
+
+func runRandomRound(h *harness, random *rand.Rand, faultCount int, inject func()) {
+	h.recorder.RecordOutage(func() {
+		for range faultCount {
+			h.allowOneDuplicatePerAgent()
+			inject()
+			time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
+		}
+		repairFaults(h)
+	})
+	h.WaitUntilReady()
 }
 
 func injectRandomFault(h *harness, random *rand.Rand, erasable *cluster.Process) {

@@ -48,11 +48,15 @@ func listRemoteCases() []targetedFault {
 	withQuickRun := options{agentCount: 60, latency: 10 * time.Millisecond}
 	withQuickRunAndFaultyDisks := withQuickRun
 	withQuickRunAndFaultyDisks.serverBinary = faultyServerBinary
+	withMessageFloodAndFaultyDisks := withMessageFlood
+	withMessageFloodAndFaultyDisks.serverBinary = faultyServerBinary
 	return []targetedFault{
 		{fault{remotePrefix + "message_flood", crashDuringFlood, withMessageFlood},
 			listPlazas(varyingModel, threeOnThree)},
 		{fault{remotePrefix + "fork_with_lagging_follower", forkWithLaggingFollower, withMessageFlood},
 			listPlazas(varyingModel, oneOnThree)},
+		{fault{remotePrefix + "random_lags_during_forks", forkWithRandomLags, withMessageFloodAndFaultyDisks},
+			listPlazas(varyingModel, oneOnThree, threeOnThree)},
 		buildCase(fault{"reuse_during_crashes", reuseDuringCrashes, withFaultyDisks}, 4, getPlaza(threeOnThree)),
 		buildCase(fault{"bit_flips_in_all_replicas", salvageMessageIndex, withSlowRun}, 2, getPlaza(oneOnThree)),
 		buildCase(findCase(membershipFaults, "power_loss_target_during_copies"), 4, moveSettings[0]),

@@ -118,6 +118,18 @@ func TestInitialMemoriesAreNotDroppedSilently(t *testing.T) {
 	require.GreaterOrEqual(t, memoryCount, 30, "remaining memories of 60")
 }
 
+func TestForkRefusesAnEditWithMoreMemoriesThanItKeeps(t *testing.T) {
+	c := startCluster(t)
+	settings := startModel(t, respondSilently).buildOpenAISettings(object{"max_memories": 1})
+	c.completeRun("town", buildScenario(buildAgents(1, nil), 1, settings))
+	edits := c.writeJSONLines("edits.jsonl",
+		object{"id": "a0", "private": object{"memories": []object{{"text": "a"}, {"text": "b"}}}})
+	fork := buildFork(object{"run": "town", "step": 1, "edits": edits}, 2, settings)
+	result := c.tryCommand("submit", c.writeScenario("fork", fork))
+	require.Equal(t, exitBadInput, result.exitCode, result.stderr)
+	require.Contains(t, result.stderr, "the first step would drop")
+}
+
 func TestInputPrintsTheCompletionRequest(t *testing.T) {
 	c := startCluster(t)
 	var body atomic.Value

@@ -86,10 +86,18 @@ func (s *Simulation) rollBackAmongFaults(target *server) bool {
 	if !s.replaceDisk(target, images) {
 		return false
 	}
+	s.markAsRolledBack(target)
+	return s.disturbAnyServer()
+}
+
+func (s *Simulation) markAsRolledBack(target *server) {
 	target.disk.rolledBackRaftIDs = make([]uint64, s.shardCount)
 	for shard := range s.shardCount {
 		target.disk.rolledBackRaftIDs[shard] = s.readLog(target, shard).State.RaftId
 	}
+}
+
+func (s *Simulation) disturbAnyServer() bool {
 	return drawElement(s, []func(*server) bool{s.crashOne, s.crashAll, s.partition})(drawElement(s, s.servers))
 }
 

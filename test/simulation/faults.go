@@ -16,7 +16,8 @@ type fault struct {
 	inject func(*Simulation, *server) bool
 }
 
-var faults = []fault{
+// transientFaults affect servers, and lose no synced data.
+var transientFaults = []fault{
 	{"crash", (*Simulation).crashOne},
 	{"crash of all servers", (*Simulation).crashAll},
 	{"graceful restart", (*Simulation).drainOne},
@@ -24,6 +25,9 @@ var faults = []fault{
 	{"partition", (*Simulation).partition},
 	{"unreliable network", (*Simulation).degradeNetwork},
 	{"slow disk", (*Simulation).slowDisk},
+}
+
+var faults = slices.Concat(transientFaults, []fault{
 	{"empty disk", (*Simulation).wipeOne},
 	{"two empty disks", (*Simulation).wipeOthers},
 	{"restored copy", (*Simulation).restoreCopy},
@@ -42,7 +46,7 @@ var faults = []fault{
 	{"worker partition", (*Simulation).partitionWorker},
 	{"worker crash", (*Simulation).crashWorker},
 	{"worker pause", (*Simulation).pauseWorker},
-}
+})
 
 type faultState struct {
 	// backups has old images of each server's disk from the current history.

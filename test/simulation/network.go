@@ -23,6 +23,8 @@ type network struct {
 	sockets []*socket
 	// lastSenders has the latest sender of each type of Raft message.
 	lastSenders [raftpb.MsgForgetLeader]*server
+	// onSend, unless nil, sees each message of a replica, even one that is lost.
+	onSend func(shard int, message *pb.ReplicaMessage)
 }
 
 type networkFaults struct {
@@ -48,6 +50,9 @@ func (s *Simulation) sendMessage(shard int, message *pb.ReplicaMessage) {
 	s.record(message.From, message.To, message.Sequence)
 	s.record(uint64(message.Raft.GetType()), message.Raft.GetTerm(), message.Raft.GetIndex())
 	s.lastSenders[message.Raft.GetType()] = s.getServer(message.From)
+	if s.onSend != nil {
+		s.onSend(shard, message)
+	}
 	if s.isCut[message.From][message.To] || s.drawBool(s.faultRate) || s.isDropped != nil && s.isDropped(message) {
 		return
 	}

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+// rollbackCheckTimeout is the documented time for which a starting replica waits for its peers, less two ticks.
+const rollbackCheckTimeout = 1450 * time.Millisecond
+
+// rollbackWatcher detects the trigger of the known bug in journal/bug-reverted-disk-voted.md: a replica on a reverted
+// disk sends Raft messages under its old Raft id, because its wait for a peer that it has not heard has timed out.
+type rollbackWatcher struct {
+	*Simulation
+	// revertedRaftIDs is indexed by shard.
+	revertedRaftIDs map[int][]uint64
+	// startTimes and heardNodes are indexed by boot id.
+	startTimes map[uint64]time.Duration
+	heardNodes map[uint64][]uint64
+	hasTrigger bool
+}
+
+func (w *rollbackWatcher) observeSend(shard int, message *pb.ReplicaMessage) {
+	boot := message.FromBoot
+	if _, exists := w.startTimes[boot]; !exists {
+		w.startTimes[boot] = w.now
+	}
+	if message.ToBoot != 0 && !slices.Contains(w.heardNodes[boot], message.To) {
+		w.heardNodes[boot] = append(w.heardNodes[boot], message.To)
+	}
+	if message.Raft != nil && slices.Contains(w.revertedRaftIDs[shard], message.FromRaftId) &&
+		len(w.heardNodes[boot]) < fixedServerCount-1 && w.now-w.startTimes[boot] >= rollbackCheckTimeout {
+		w.hasTrigger = true
+	}
+}
+
+// revertDisk is rollBackSilently without the healing of the network and the ban on faults.
+func (w *rollbackWatcher) revertDisk(s *Simulation, target *server) bool {
+	for shard := range s.shardCount {
+		isRolledBack := func(other *server) bool { return s.isRolledBack(other, shard) }
+		if slices.ContainsFunc(s.listOtherServers(target), isRolledBack) {
+			return false // Two disks are a majority.
+		}
+	}
+	if !s.replaceDisk(target, s.backups[target.id]) {
+		return false
+	}
+	s.markAsRolledBack(target)
+	for shard, raftID := range target.disk.rolledBackRaftIDs {
+		w.revertedRaftIDs[shard] = append(w.revertedRaftIDs[shard], raftID)
+	}
+	return s.disturbAnyServer()
+}
+
+// Any snapshot returns among any faults. Only a seed that has reached the known bug's trigger may fail.
+func TestSeedsWithUnprotectedRollbacks(t *testing.T) {
+	for offset := range *seedCount {
+		t.Run(strconv.FormatUint(*firstSeed+offset, 10), func(t *testing.T) {
+			t.Parallel()
+			w := &rollbackWatcher{
+				revertedRaftIDs: map[int][]uint64{}, startTimes: map[uint64]time.Duration{},
+				heardNodes: map[uint64][]uint64{},
+			}
+			_, err := runScript(*firstSeed+offset, getLog(), func(s *Simulation) {
+				w.Simulation, s.onSend = s, w.observeSend
+				s.injectFaults(faultDuration, transientFaults, func() *server {
+					s.injectFault(fault{"unprotected rollback", w.revertDisk}, drawElement(s, s.servers))
+					return s.interruptElection()
+				})
+			})
+			if err != nil && w.hasTrigger {
+				t.Skipf("known bug: %v", err)
+			}
+			require.NoError(t, err)
+		})
+	}
+}
