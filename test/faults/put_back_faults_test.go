@@ -42,15 +42,13 @@ func buildPutBackFault(name string, putBack func(*cluster.Process), startOrder .
 			require.ErrorContains(h.t, h.observer.RunCommand(h.t.Context(), "wait", runID), rewindAdvice)
 			cluster.Kill(h.Servers...)
 		})
-		h.recorder.RecordOutage(func() { // The run is paused, or a shard has no majority.
-			for _, server := range h.Servers[2:] {
-				putBack(server)
-			}
-			for _, id := range startOrder {
-				h.Servers[id-1].Start()
-				time.Sleep(3 * time.Second)
-			}
-		})
+		for _, server := range h.Servers[2:] {
+			putBack(server)
+		}
+		for _, id := range startOrder {
+			h.Servers[id-1].Start()
+			time.Sleep(3 * time.Second)
+		}
 		h.WaitUntilReady()
 		h.controlRun("resume")
 	}, options{}}

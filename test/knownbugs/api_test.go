@@ -62,7 +62,7 @@ func TestWaitingReadsDoNotEachHoldTheRunsSettings(t *testing.T) {
 		changes = append(changes, object{"step": index + 1, "params": generateText(1000)})
 	}
 	server := startServersWithRun(t, object{"param_changes": changes}).Servers[0]
-	limitMiB := server.GetResidentMiB() + 0.6*readCount
+	limitMiB := server.GetResidentMiB() + 0.4*readCount
 	for range readCount {
 		sendRawRequest(t, server, "GET /v1/runs/town/agents/a0/steps/9?wait=1m HTTP/1.1")
 		server.FetchPath("/v1/runs/town/agents") // This lookup limits the rate to that of the server.

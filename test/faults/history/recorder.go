@@ -111,10 +111,10 @@ func (recorder *Recorder) RecordRollback(keptStep int) {
 	recorder.history.FirstRollbackTime = cmp.Or(recorder.history.FirstRollbackTime, recorder.history.Rollback.Time)
 }
 
-// RecordUndoneRollback runs action, during which the steps above keptStep are missing and the run cannot advance.
+// RecordUndoneRollback runs action, during which the steps above keptStep are missing.
 func (recorder *Recorder) RecordUndoneRollback(keptStep int, action func()) {
 	start := recorder.GetTime()
-	recorder.RecordOutage(action)
+	action()
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
 	recorder.history.UndoneRollback = UndoneRollback{Interval{start, recorder.GetTime()}, keptStep}
