@@ -16,7 +16,7 @@ Without outside evidence, no rule can cover that. Compare a second execution, in
 with the same bytes and receive the same messages in both. The second requires them to continue alone, so they also do in the first.
 
 The simulation's silent rollback therefore still keeps the peers reachable. Its fault `rollback among other faults` does not, and draws
-only snapshots beyond which every peer has a durable watermark.
+only snapshots beyond which every peer has a durable watermark. `TestSeedsWithUnprotectedRollbacks` has neither restriction.
 
 **Rejected.** Waiting for the previous quorum after every unclean start breaks that second execution. Positions in the acknowledgments
 of saves would close the 100 ms, but pass through relays and miss the steps that servers save.

@@ -32,3 +32,7 @@ neighboring tests also exceeded their timeout, so that file's long tests now run
 
 **Remaining.** The tests of `internal/worker` and `internal/rpc/routing` use real leases of 2 s and real probe timeouts, and can fail
 on a machine that starves them for that long.
+
+**The harness's file system.** A server in a power-loss case stopped with "no such file" for a table's copy. The harness opened each new
+file a second time by name, and the store had removed it in between. It now duplicates the descriptor:
+`TestAFileThatIsRemovedDuringItsCreationCanBeWritten`.

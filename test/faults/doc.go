@@ -33,7 +33,8 @@
 //     would hide a lost record.
 //
 // Every fault also runs as idle_NAME, with idle periods, max_neighbors and private values that are stored as
-// deltas. The flag -seed chooses the events of the cases with random overlapping faults.
+// deltas. The flag -seed chooses the events of the cases named *random_*. Those overlap faults, and draw damaged
+// logs, restored files, stale cluster maps and replicas that lag during a submission.
 //
 // Faults that concern rollbacks, budgets, backups, forks, large values, prefix caches and standbys have their own
 // settings. After a rollback, the run must either continue with correct records, or make no call and refuse

@@ -5,12 +5,15 @@ package faults
 import (
 	"context"
 	"os"
+	"strings"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
+	"outstep/test/fixtures/knownbug"
 )
 
 // withManyWorkers has more workers than a coordinator with one core serves directly, so relays need no tuning. With
@@ -81,7 +84,7 @@ func freezeDuring(_ *harness, server *cluster.Process, action func()) { pauseDur
 func throttleDuring(h *harness, action func(), servers ...*cluster.Process) {
 	quota, period := 5*time.Millisecond, 100*time.Millisecond
 	if len(servers) > 1 && os.Getenv(fullCheckVariable) != "exhaustive" {
-		quota = 8 * time.Millisecond // A whole cluster stalls at 3%, and stolen CPU time may count toward the quota.
+		quota = 8 * time.Millisecond // On a busy host, 5% reaches the bug of TestStarvedServersEndNoSession.
 	}
 	electionCount := countElections(h)
 	ctx, cancel := context.WithCancel(h.t.Context())
@@ -95,6 +98,26 @@ func throttleDuring(h *harness, action func(), servers ...*cluster.Process) {
 	cancel()
 	throttles.Wait()
 	require.Equal(h.t, electionCount, countElections(h), "elections won")
+}
+
+// Heartbeats alone need more CPU time than the quota, and the workers do not slow them.
+func TestStarvedServersEndNoSession(t *testing.T) {
+	skipUnlessFullCheck(t)
+	t.Parallel()
+	h := startHarness(t, getPlaza(oneOnThree), withManyWorkers)
+	countEndedSessions := func() int { return strings.Count(h.Workers[0].ReadLog(), "WARN session ended") }
+	initialCount := countEndedSessions()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	var throttles sync.WaitGroup
+	defer throttles.Wait()
+	defer cancel()
+	for _, server := range h.Servers {
+		throttles.Go(func() { server.LimitCPU(ctx, time.Millisecond, 100*time.Millisecond) })
+	}
+	for ctx.Err() == nil && countEndedSessions() == initialCount {
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.Equal(knownbug.ExpectFailure(t), initialCount, countEndedSessions(), "ended sessions")
 }
 
 func countElections(h *harness) (electionCount int) {

@@ -29,6 +29,9 @@
 // with -plant-bugs compiles in each planted bug, and requires that a test catches it. -update-hints records
 // which seed or scenario did, so that the next search is short.
 //
+// -run UnprotectedRollbacks reverts a disk while its peers may be unreachable. It skips a seed that fails after the
+// trigger of that known bug.
+//
 // The creation of a fork, reuse, logs of data directory 2 and the return of a server that was declared lost are not
 // simulated.
 //

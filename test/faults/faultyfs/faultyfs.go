@@ -101,11 +101,11 @@ func (fs *FS) wrapFile(name string, inner vfs.File, openError error) (vfs.File, 
 	if openError != nil {
 		return nil, openError
 	}
-	handle, err := os.OpenFile(name, os.O_RDWR, 0)
+	descriptor, err := syscall.Dup(int(inner.Fd())) // Another goroutine may have removed name already.
 	if err != nil {
 		return nil, errors.Join(err, inner.Close())
 	}
-	wrapped := &file{File: inner, fs: fs, handle: handle}
+	wrapped := &file{File: inner, fs: fs, handle: os.NewFile(uintptr(descriptor), name)}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	fs.files[wrapped] = struct{}{}

@@ -35,3 +35,15 @@ func TestCutPowerKeepsExactlyTheSyncedWrites(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "new contents", string(contents))
 }
+
+func TestAFileThatIsRemovedDuringItsCreationCanBeWritten(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	inner, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, os.Remove(path))
+	file, err := New().wrapFile(path, inner, err)
+	require.NoError(t, err)
+	_, err = file.Write([]byte("content"))
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+	require.NoError(t, file.Close())
+}
