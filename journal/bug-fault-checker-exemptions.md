@@ -30,13 +30,38 @@ The tests in `test/faults/history` plant a history for each rule of the checker.
 - **Equal costs.** `TestUnevenCostsStayWithinTheDocumentedBound` has uneven and missing usage, speculation, resubmissions, failovers and lost workers
   on the real dispatcher. 2,000 cases passed, and each of three planted bugs in the ledger failed within 15.
 
+## Faults that were never drawn
+
+The [simulation](oracle-exemptions.md) draws all four kinds. These cases do so on real processes, and each failed on the programs of the previous release.
+
+| Kind | Case |
+| --- | --- |
+| Damaged ends of logs and restored files, while the only other holder is down | `random_damage_without_holder` |
+| Stale maps | `random_stale_maps` |
+| A replica that lags during a submission | `remote_random_lags_during_forks` |
+
+`random_restored_files` overlaps restores with all other faults, and passed on that release: such rounds rarely leave a step on only one server.
+The first version of the last case passed too, because its only read waited until the replica had caught up.
+
+Two exemptions stand for open bugs, and each has a test without it:
+
+- **A silent rollback in the simulation heals the network and bans faults for 5 s.** `TestSeedsWithUnprotectedRollbacks` does neither. Of 2,000 seeds, 18 failed.
+  All were among the 756 in which a reverted replica acted after its wait for an unheard peer had timed out, which is the [known bug](bug-reverted-disk-voted.md).
+- **Readers name their cluster while a second one has a run.** See [emptied founders](bug-emptied-founders-denied-saved-records.md).
+
 ## Weakened tests
 
-- **CPU quota.** The quota of 8% was the median of an earlier throttle of 5% to 11.5%. At 5%, 8 of 8 cases passed, so one throttled relay now
-  gets that. With all servers at 3%, both cases served no status for 30 s, without an election, while sessions kept ending. Heartbeats, readers
-  and reconnections presumably take more than that share, which may also explain the one earlier stall. A host that steals CPU time could turn 5%
-  into 3%, so all servers get 5% only in the exhaustive check.
-- **Priority reads.** The test of the poller's order depended on contention. `TestPrioritySocketIsReadWithoutAReportOfThePoller` uses a real socket
-  that the real poller never reports. No unit test covers the wait in the run queue.
-- **Pauses with remote effects.** Five unnamed cases had paused for 2 to 5 s at a load average of 90. Eight cases with hung disks, lost servers and
-  failovers, five clusters at a time on four cores, paused for at most 1.3 s. Their data was in memory, so a slow disk is not ruled out. The cause is unknown.
+| Test | Now |
+| --- | --- |
+| The CPU quota of 8% was the median of a throttle of 5% to 11.5%. | One relay gets 5%, and all servers do in the exhaustive check. That [fails on a busy host](bug-unexplained-repeats-and-stalls.md#starved-servers), so the change did hide a stall. It is a known issue. |
+| `TestPrioritySocketIsReadBeforeTheBacklog` was deleted. | Restored with both bounds. It repeats its setup if a preemption of the sender keeps the backlog from forming. It passed 100 of 100 runs on a contended core, and failed 10 of 10 without the priority. |
+| Five cases with remote effects paused for 2 to 5 s at a load average of 90, and were rerun with fewer beside them. | All 252 ran six at a time on 8 cores and a real disk, at a load average of 160 to 270. None exceeded its bound on pauses in saving. One was the stall above, and one found a [race in the harness](bug-timing-assumptions-in-tests.md). |
+| The cases `newer_disks_return*` had gained two outages. | Removed. The stall is 16 to 17 s of 20, of which the case sleeps for 15. |
+| `TestWaitingReadsDoNotEachHoldTheRunsSettings` had gained reads. | Its allowance for each fell from 0.6 to 0.4 MiB. Six runs took at most 0.27. |
+| All packages had moved to a file system in memory. | Those that store data run on the disk too. |
+
+## Regression tests that had never failed
+
+We disabled the refusals of a backup with lost messages over HTTP, of mixed histories after a restart, of a row of totals, of mixed encodings, of an edit without an id,
+of excess memories, of two kinds of YAML comment and of an unproven fork. Each test then failed. No test noticed when `submit` ignored the check of memories, so
+`TestForkRefusesAnEditWithMoreMemoriesThanItKeeps` is new.

@@ -7,7 +7,7 @@ another test.
 left in a shared cluster kept calling its closed model, whose port the fork's model then got.
 
 **Fix.** The two steps that run all packages keep their files in memory. The fault matrix and the memory benchmark still use the
-disk. A test pauses its runs in a shared cluster when it ends. No timeout or assertion changed.
+disk, and a further step repeats the storage, server and end-to-end tests there. A test pauses its runs in a shared cluster when it ends. No timeout or assertion changed.
 
 **Wrong guess.** The disk was not the only cause. In memory, one such test still needed 26 s for its first 30 commits and then failed, although
 it passes in 5 s alone. `make race` now gives the packages that run in virtual time, and use every core, the lowest priority.

@@ -74,7 +74,7 @@ func restoreRandomFiles(server *cluster.Process, random *rand.Rand) {
 		"*", "NODE*", "shard-*", "shard-0/log", "shard-0/log/*.segment", "shard-0/log/END", "shard-0/state-*",
 		"shard-0/log/END shard-0/log/*.segment shard-0/state-*", "shard-0/state-*/MANIFEST-*", "shard-0/state-*/HISTORY",
 	}
-	server.RunScriptOnDisk(fmt.Sprintf(`mkdir -p "$0" && cd "$0" && %s %[2]s && cd "$0.backup" && `+
+	server.RunScriptOnDisk(fmt.Sprintf(`cd "$0" && %s %[2]s && cd "$0.backup" && `+
 		`for path in %[2]s; do [ ! -e "$path" ] || cp -a --parents "$path" "$0" || exit; done`,
 		drawElement(random, []string{"true", "rm -rf"}), drawElement(random, patterns)))
 }
@@ -89,6 +89,10 @@ func injectRandomRestores(h *harness) {
 		backUpServer(h, server)
 	}
 	runRandomRounds(h, func(h *harness, random *rand.Rand, erasable *cluster.Process) {
+		h.WaitUntil(erasable.Name+" has opened its data directory", func() bool {
+			statusCode, _ := erasable.FetchPath("/readyz")
+			return statusCode != 0
+		})
 		switch random.IntN(6) {
 		case 0:
 			pauseDuring(erasable.BackUpDisk, erasable)
