@@ -55,7 +55,7 @@ Two exemptions stand for open bugs, and each has a test without it:
 | --- | --- |
 | The CPU quota of 8% was the median of a throttle of 5% to 11.5%. | One relay gets 5%, and all servers do in the exhaustive check. That [fails on a busy host](bug-unexplained-repeats-and-stalls.md#starved-servers), so the change did hide a stall. It is a known issue. |
 | `TestPrioritySocketIsReadBeforeTheBacklog` was deleted. | Restored with both bounds. It repeats its setup if a preemption of the sender keeps the backlog from forming. It passed 100 of 100 runs on a contended core, and failed 10 of 10 without the priority. |
-| Five cases with remote effects paused for 2 to 5 s at a load average of 90, and were rerun with fewer beside them. | All 252 ran six at a time on 8 cores and a real disk, at a load average of 160 to 270. None exceeded its bound on pauses in saving. One was the stall above, and one found a [race in the harness](bug-timing-assumptions-in-tests.md). |
+| Five cases with remote effects paused for 2 to 5 s at a load average of 90, and were rerun with fewer beside them. | All 250 ran six at a time on 8 cores and a real disk, at a load average of 160 to 270. None exceeded its bound on pauses in saving. One was the stall above, and one found a [race in the harness](bug-timing-assumptions-in-tests.md). |
 | The cases `newer_disks_return*` had gained two outages. | Removed. The stall is 16 to 17 s of 20, of which the case sleeps for 15. |
 | `TestWaitingReadsDoNotEachHoldTheRunsSettings` had gained reads. | Its allowance for each fell from 0.6 to 0.4 MiB. Six runs took at most 0.27. |
 | All packages had moved to a file system in memory. | Those that store data run on the disk too. |

@@ -116,10 +116,11 @@ func startRandomLag(h *harness, random *rand.Rand, server *cluster.Process, subm
 
 // assertFirstResponse repeats a read until it is neither refused nor unanswered.
 func assertFirstResponse(h *harness, server *cluster.Process, path string, expected []byte) {
-	for deadline := time.Now().Add(cluster.WaitTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+	for startTime := time.Now(); time.Since(startTime) < cluster.WaitTimeout; time.Sleep(10 * time.Millisecond) {
 		if statusCode, body := server.FetchPath(path); statusCode != 0 && statusCode != http.StatusServiceUnavailable {
 			assert.True(h.t, statusCode == http.StatusOK && bytes.Equal(expected, body),
-				"%s answered %s with status %d and %d of %d bytes", server.Name, path, statusCode, len(body), len(expected))
+				"%s answered %s with status %d and %d of %d bytes",
+				server.Name, path, statusCode, len(body), len(expected))
 			return
 		}
 	}

@@ -72,7 +72,8 @@ func injectRandomLogDamage(h *harness) {
 func restoreRandomFiles(server *cluster.Process, random *rand.Rand) {
 	patterns := []string{
 		"*", "NODE*", "shard-*", "shard-0/log", "shard-0/log/*.segment", "shard-0/log/END", "shard-0/state-*",
-		"shard-0/log/END shard-0/log/*.segment shard-0/state-*", "shard-0/state-*/MANIFEST-*", "shard-0/state-*/HISTORY",
+		"shard-0/log/END shard-0/log/*.segment shard-0/state-*", "shard-0/state-*/MANIFEST-*",
+		"shard-0/state-*/HISTORY",
 	}
 	server.RunScriptOnDisk(fmt.Sprintf(`cd "$0" && %s %[2]s && cd "$0.backup" && `+
 		`for path in %[2]s; do [ ! -e "$path" ] || cp -a --parents "$path" "$0" || exit; done`,
