@@ -25,6 +25,21 @@ One run of 8 agents and 3 workers, whose prompts all had 2,048 tokens, took 56 c
 **Remaining.** Revisions 0 and 1, a context that is no multiple of 1,000 or 1,024, and one that is lowered during a run have only the earlier checks.
 Among URLs with different contexts, a cut of under 50 tokens can pass.
 
+**Failed attempt.** Testing every highest count from 1,024 finds any context, but makes ordinary runs pay for repeated calls. With 8 agents, 10 steps and 2
+workers, in one run each:
+
+| Server and prompts | Usual sizes only | Every highest count |
+| --- | --- | --- |
+| Truncates to 2,200 tokens | 25 wrong steps saved | None |
+| Honest, constant length | 80 calls | 96 calls |
+| Honest, growing memories | 80 calls | 128 calls |
+
+No rule removes both the wrong steps and the extra calls. A server with a context of N tokens, and one whose tokenizer gives that prompt N tokens, send the same
+response, and the completions API has no free request that tells them apart.
+
+**A reproduction that still fails.** A tester's mock for a refused reply's idempotency key reports 4,000 tokens for every prompt, padded or not, so it behaves as a
+truncating server and the run rightly pauses. It passes once the mock counts the words of the prompt, with its checks unchanged.
+
 **Tests.** `TestReplyToATruncatedPromptIsNotSaved`, `TestPromptsThatHaveExactlyAContextSizeCauseNoPause` and `internal/worker/model/probe_test.go`.
 
 `TestReplyToAMildlyTruncatedPromptIsNotSaved` shows what remains, and `TestPromptThatHasExactlyAContextSizeIsNotRepeated` shows
