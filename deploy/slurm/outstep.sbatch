@@ -77,7 +77,7 @@ run_on_server_host() { srun "${step_flags[@]}" --immediate=30 "--nodelist=${serv
 
 # load_previous_cluster adopts the cluster of a job that died, unless its data directories are on other nodes.
 load_previous_cluster() {
-	local id identity is_missing missing_count=0
+	local id identity exit_status missing_count=0
 	# shellcheck source=/dev/null
 	source "./$cluster_file"
 	if [[ $previous_job_id != "$SLURM_JOB_ID" ]] && squeue --noheader "--jobs=$previous_job_id" \
@@ -89,8 +89,10 @@ load_previous_cluster() {
 	mapfile -t server_hosts < <(assign_hosts $previous_hosts)
 	for ((id = 1; id <= ${#server_hosts[@]}; id++)); do
 		# A failure of srun ends the job, and does not count as a missing directory.
-		is_missing=$(run_on_server_host "$id" sh -c 'test -d "$0"; echo $?' "$previous_data_prefix-$id")
-		missing_count=$((missing_count + is_missing))
+		exit_status=0
+		run_on_server_host "$id" sh -c 'test -d "$0" || exit 66' "$previous_data_prefix-$id" || exit_status=$?
+		((exit_status == 0 || exit_status == 66)) || exit "$exit_status"
+		missing_count=$((missing_count + (exit_status == 66)))
 	done
 	if ((missing_count > (${#server_hosts[@]} < 5 ? 1 : 2))); then # A majority of the replicas may be missing.
 		echo "This job's nodes lack $previous_data_prefix-*, so the steps since the last backup are repeated." >&2
@@ -106,6 +108,7 @@ load_previous_cluster() {
 	echo "Continuing from $previous_data_prefix-*. To continue from the last backup instead, delete $cluster_file."
 	is_continued=true SERVER_COUNT=${#server_hosts[@]} LOCAL_DIRECTORY=$previous_local_directory
 	data_prefix=$previous_data_prefix lost_amounts=$previous_lost_amounts
+	record_cluster "$backup_file"
 }
 
 start_step() {
@@ -287,6 +290,7 @@ is_stopping() { $is_stop_requested || is_near_time_limit; }
 follow_run() {
 	local backup_time=$SECONDS
 	while true; do
+		restart_servers
 		if ! status=$(run_command status "$run_id" --json); then
 			sleep 2
 		elif [[ $(read_field reason <<<"$status") == "the budget for "*" is reached"* ]] && ! is_stopping; then

@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -30,8 +32,8 @@ func (site *slurmSite) runInJob(arguments string) string {
 		". outstep-1-*/environment && outstep "+arguments+" --tls-ca outstep-1-*/server.pem").requireExit(0)
 }
 
-func (site *slurmSite) killJob(job *process, signal syscall.Signal) {
-	job.signalGroup(signal)
+func (site *slurmSite) killJob(job *process) {
+	job.signalGroup(syscall.SIGKILL)
 	<-job.exited
 	site.waitForFreePorts()
 }
@@ -43,7 +45,7 @@ func TestTheSlurmScriptKeepsTheSavedStepsOfAKilledJob(t *testing.T) {
 	scenarioPath := model.writeScenario(t, 2, buildAgentLines(1)...)
 	job := site.startJob(scenarioPath, "town")
 	model.waitForCalls(t, 2)
-	site.killJob(job, syscall.SIGKILL)
+	site.killJob(job)
 	close(release)
 	site.startJob(scenarioPath, "town").requireExit(0)
 	require.Equal(t, 2, model.getCalls()[2].Step, "the step of the second job's first call")
@@ -69,12 +71,43 @@ func TestTheSlurmScriptKeepsStepsAndBudgetOnOtherNodesByDefault(t *testing.T) {
 	for index := range killCount {
 		job := startJob()
 		model.waitForCalls(t, 3*(index+1))
-		site.killJob(job, syscall.SIGKILL)
+		site.killJob(job)
 	}
 	startJob().requireExit(0)
 	require.EqualValues(t, stepCount+killCount, callCount.Load(), "only the calls in flight are repeated")
 	require.NoDirExists(t, filepath.Join(site.submitDirectory, "town.data"))
 	require.NoFileExists(t, filepath.Join(site.submitDirectory, "town.cluster"))
+}
+
+func TestTheSlurmScriptStartsAServerOnceAKilledJobHasReleasedItsPort(t *testing.T) {
+	site := newSlurmSite(t)
+	model, release := startHoldingModel(t, 2)
+	scenarioPath := model.writeScenario(t, 2, buildAgentLines(1)...)
+	job := site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 2)
+	site.killJob(job)
+	listener, err := listenOnPort(site.basePort + slurmServerCount)
+	require.NoError(t, err)
+	defer listener.Close()
+	job = site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 3)
+	require.NoError(t, listener.Close())
+	waitUntil(t, "the server listens", func() bool {
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		return err == nil && connection.Close() == nil
+	})
+	close(release)
+	job.requireExit(0)
+}
+
+func TestTheSlurmScriptKeepsEachServerOnItsNode(t *testing.T) {
+	t.Parallel()
+	script := `set -euo pipefail
+		source <(sed -n '/^assign_hosts()/,/^}/p' ../../deploy/slurm/outstep.sbatch)
+		hosts=(n2 n3 n4 n11)
+		echo $(assign_hosts n1 n2 n3 n4), $(assign_hosts n5 n6 n7 n8 n9)`
+	output := startProcess(t, exec.Command("bash", "-c", script)).requireExit(0)
+	require.Equal(t, "n11 n2 n3 n4, n2 n3 n4 n11 n2\n", output)
 }
 
 func TestTheSlurmScriptAdoptsNoClusterThatStillRunsOrWhoseBackupWasReplaced(t *testing.T) {
@@ -92,7 +125,7 @@ func TestTheSlurmScriptAdoptsNoClusterThatStillRunsOrWhoseBackupWasReplaced(t *t
 	site.variables = []string{"SLURM_JOB_ID=3"}
 	site.startJob(scenarioPath, "town").requireExit(2, "Job 1 still runs")
 
-	site.killJob(job, syscall.SIGKILL)
+	site.killJob(job)
 	close(release)
 	site.variables = nil
 	require.NoError(t, os.Rename(backupPath, backupPath+".original"))
