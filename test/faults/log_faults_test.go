@@ -90,14 +90,12 @@ func injectRandomRestores(h *harness) {
 		backUpServer(h, server)
 	}
 	runRandomRounds(h, func(h *harness, random *rand.Rand, erasable *cluster.Process) {
-		h.WaitUntil(erasable.Name+" has opened its data directory", func() bool {
-			statusCode, _ := erasable.FetchPath("/readyz")
-			return statusCode != 0
-		})
-		switch random.IntN(6) {
-		case 0:
+		switch draw := random.IntN(6); {
+		case len(erasable.FindFiles("shard-*")) < h.shardCount:
+			// The disk was just erased. A server refuses to start with a shard that its NODE file does not list.
+		case draw == 0:
 			pauseDuring(erasable.BackUpDisk, erasable)
-		case 1, 2:
+		case draw <= 2:
 			cluster.CutPower(erasable)
 			restoreRandomFiles(erasable, random)
 			erasable.Start()
