@@ -43,11 +43,10 @@ The [simulation](oracle-exemptions.md) draws all four kinds. These cases do so o
 `random_restored_files` overlaps restores with all other faults, and passed on that release: such rounds rarely leave a step on only one server.
 The first version of the last case passed too, because its only read waited until the replica had caught up.
 
-Two exemptions stand for open bugs, and each has a test without it:
+No reader names its cluster any more. One exemption stands for an open bug, and has a test without it:
 
 - **A silent rollback in the simulation heals the network and bans faults for 5 s.** `TestSeedsWithUnprotectedRollbacks` does neither. Of 2,000 seeds, 18 failed.
   All were among the 756 in which a reverted replica acted after its wait for an unheard peer had timed out, which is the [known bug](bug-reverted-disk-voted.md).
-- **Readers name their cluster while a second one has a run.** See [emptied founders](bug-emptied-founders-denied-saved-records.md).
 
 ## Weakened tests
 
