@@ -1379,8 +1379,10 @@ type CheckpointManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Files []*CheckpointFile      `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	// Both were read after the checkpoint was created.
-	SourceTerm    uint64      `protobuf:"varint,2,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
-	History       *LogHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	SourceTerm uint64      `protobuf:"varint,2,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	History    *LogHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	// Another replica has a different value, so the receiver keeps the store that this checkpoint replaces.
+	IsDisputed    bool `protobuf:"varint,4,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1434,6 +1436,13 @@ func (x *CheckpointManifest) GetHistory() *LogHistory {
 		return x.History
 	}
 	return nil
+}
+
+func (x *CheckpointManifest) GetIsDisputed() bool {
+	if x != nil {
+		return x.IsDisputed
+	}
+	return false
 }
 
 type CheckpointFile struct {
@@ -1634,12 +1643,14 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\v2\x1e.outstep.v1.CheckpointManifestR\bmanifest\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\x99\x01\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xba\x01\n" +
 	"\x12CheckpointManifest\x120\n" +
 	"\x05files\x18\x01 \x03(\v2\x1a.outstep.v1.CheckpointFileR\x05files\x12\x1f\n" +
 	"\vsource_term\x18\x02 \x01(\x04R\n" +
 	"sourceTerm\x120\n" +
-	"\ahistory\x18\x03 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\"R\n" +
+	"\ahistory\x18\x03 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\x12\x1f\n" +
+	"\vis_disputed\x18\x04 \x01(\bR\n" +
+	"isDisputed\"R\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +

@@ -61,6 +61,7 @@ func (g *Group[M]) obtainCheckpoint(ctx context.Context, fetch consensus.Fetch) 
 		(fetched.isHalted() || len(transfer.ListDamagedNames(manifest)) == 0) {
 		return nil, errors.Join(damage, g.machines.destroy(fetched))
 	}
+	fetched.isDisputed = manifest.IsDisputed
 	g.machines.fetched.Store(fetched)
 	return &consensus.Checkpoint{
 		AppliedIndex: fetched.state.GetAppliedIndex(), SourceTerm: manifest.SourceTerm, History: manifest.History,
@@ -187,9 +188,9 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 	fs, directory := g.host.config.FS, g.host.directory.ChooseOutgoingPath(g.shard)
 	defer func() { err = errors.Join(err, fs.RemoveAll(directory)) }()
 	current := g.machines.current.Load()
-	damage := current.state.GetDamage()
+	damage, isDisputed := current.state.GetDamage(), false
 	if damage == nil {
-		if err := current.contentCheck.readRemainingPages(ctx, current.state.ReadPage); err != nil {
+		if isDisputed, err = g.checkContent(ctx, current, acceptsDamage); err != nil {
 			return err
 		}
 		defer current.contentCheck.extendLifetime()
@@ -203,6 +204,7 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 	if laterDamage := current.state.GetDamage(); damage == nil && laterDamage != nil || current.isHalted() {
 		return cmp.Or(laterDamage, ErrUnavailable)
 	}
+	manifest.IsDisputed = isDisputed
 	sender := &throttledSender{stream, throttle{limiter: g.host.transferLimiter.outgoing}}
 	return transfer.Send(sender, fs, directory, manifest, func(path string) error {
 		err := current.state.VerifyCheckpointFile(path)

@@ -108,18 +108,39 @@ func TestRepair_ShardWithALostRecordReplacesADisk(t *testing.T) {
 		15*time.Second, 50*time.Millisecond)
 }
 
-// startWithWrongRecord edits node 1's first record. Node 2 lags, and has its only correct copy when it asks node 1 for
-// a checkpoint.
-func startWithWrongRecord(t *testing.T, edit func(database *pebble.DB, key, value []byte) error) *storeCluster {
-	c := stopWithLaggingNode(t)
+type recordEdit func(database *pebble.DB, key, value []byte) error
+
+func deleteRecord(database *pebble.DB, key, _ []byte) error {
+	return database.Delete(key, pebble.NoSync)
+}
+
+func flipRecordBit(database *pebble.DB, key, value []byte) error {
+	value[len(value)/2] ^= 1
+	return database.Set(key, value, pebble.NoSync)
+}
+
+// flipLegacyRecordBit also removes the value's header, which earlier formats lack.
+func flipLegacyRecordBit(database *pebble.DB, key, value []byte) error {
+	return flipRecordBit(database, key, value[8:])
+}
+
+// editFirstRecord changes the store of node 1, which is stopped, under valid block checksums.
+func (c *storeCluster) editFirstRecord(edit recordEdit) {
 	database, err := pebble.Open(filepath.Join(c.network.nodes[1].config.Directory, "shard-0/state-0"),
 		&pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
-	require.NoError(t, err)
+	require.NoError(c.t, err)
 	iterator, err := database.NewIter(nil)
-	require.NoError(t, err)
-	require.True(t, iterator.SeekGE([]byte("r")))
-	require.NoError(t, edit(database, iterator.Key(), bytes.Clone(iterator.Value())))
-	require.NoError(t, errors.Join(iterator.Close(), database.Flush(), database.Close()))
+	require.NoError(c.t, err)
+	require.True(c.t, iterator.SeekGE([]byte("r")))
+	require.NoError(c.t, edit(database, iterator.Key(), bytes.Clone(iterator.Value())))
+	require.NoError(c.t, errors.Join(iterator.Close(), database.Flush(), database.Close()))
+}
+
+// startWithWrongRecord edits node 1's first record. Node 2 lags, and has its only correct copy when it asks node 1 for
+// a checkpoint.
+func startWithWrongRecord(t *testing.T, edit recordEdit) *storeCluster {
+	c := stopWithLaggingNode(t)
+	c.editFirstRecord(edit)
 	c.start(1, 2, 3)
 	c.network.waitUntil("all are ready", func() bool { return c.hosts[2].IsReady() && c.hosts[3].IsReady() })
 	return c
@@ -127,17 +148,42 @@ func startWithWrongRecord(t *testing.T, edit func(database *pebble.DB, key, valu
 
 func TestRepair_CheckpointCopiesNoWrongValue(t *testing.T) {
 	t.Parallel()
-	startWithWrongRecord(t, func(database *pebble.DB, key, value []byte) error {
-		value[len(value)/2] ^= 1
-		return database.Set(key, value, pebble.NoSync)
-	}).requireIntact()
+	startWithWrongRecord(t, flipRecordBit).requireIntact()
 }
 
 func TestRepair_CheckpointCopiesNoStoreThatLacksAKey(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	c := startWithWrongRecord(t, func(database *pebble.DB, key, _ []byte) error {
-		return database.Delete(key, pebble.NoSync)
+	c := startWithWrongRecord(t, deleteRecord)
+	require.True(t, c.isReadable(2, 0, 0), "node 2 has lost its copy of the record")
+	c.requireIntact()
+}
+
+func TestRepair_VoterKeepsTheStoreThatADisputedCheckpointReplaces(t *testing.T) {
+	t.Parallel()
+	c := startWithWrongRecord(t, flipLegacyRecordBit)
+	require.DirExists(t, c.hosts[2].directory.GetReplacedStatePath(0, 0))
+}
+
+func TestRepair_NewReplicaCopiesNoValueThatAnotherReplicaContradicts(t *testing.T) {
+	t.Parallel()
+	c := startStoreCluster(t, consensus.Limits{})
+	for id := range c.hosts {
+		c.truncateLog(id)
+	}
+	c.stop(1, 3)
+	c.editFirstRecord(flipLegacyRecordBit)
+	c.network.wipe(3)
+	c.start(1, 3)
+	hasMismatch := func(id uint64) bool {
+		check := &c.hosts[id].GetGroup(0).machines.current.Load().contentCheck
+		check.mutex.Lock()
+		defer check.mutex.Unlock()
+		return check.mismatch != nil
+	}
+	c.network.waitUntil("node 3 has asked for a checkpoint", func() bool {
+		return c.isReadable(3, 0, 0) || hasMismatch(1) || hasMismatch(2)
 	})
-	require.True(knownbug.ExpectFailure(t), c.isReadable(2, 0, 0), "node 2 has lost its copy of the record")
+	require.False(t, c.isReadable(3, 0, 0), "node 3 has copied one of two different replicas")
+	c.hosts[1].GetHandle(0).ReplaceStateMachine(errors.New("it differs"))
+	c.requireIntact()
 }

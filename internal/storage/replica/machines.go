@@ -19,6 +19,8 @@ type machine[M statemachine.StateMachine] struct {
 	stateNumber uint64
 	// instanceID is new each time a state machine is opened.
 	instanceID string
+	// isDisputed is pb.CheckpointManifest.is_disputed of a fetched state machine.
+	isDisputed bool
 	// isRepaired is set if the state machine has halted, and its files are intact again.
 	isRepaired atomic.Bool
 	// repairID is the content of the file repairIDName, or nil without that file.
@@ -94,7 +96,8 @@ func (s *machineSet[M]) installFetched() error {
 	s.usage.Lock()
 	defer s.usage.Unlock()
 	replaced := s.current.Swap(s.fetched.Swap(nil))
-	if s.getCurrent().GetDamage() != nil && (replaced.state.GetAppliedIndex() > 0 || replaced.isHalted()) {
+	mayLackRecords := s.getCurrent().GetDamage() != nil || s.current.Load().isDisputed
+	if mayLackRecords && (replaced.state.GetAppliedIndex() > 0 || replaced.isHalted()) {
 		return errors.Join(replaced.state.Close(), s.host.directory.KeepReplacedState(s.shard, replaced.directory))
 	}
 	if replaced.state.GetDamage() == nil || replaced.isRepaired.Load() {

@@ -38,6 +38,8 @@ func (*digestMachine) ReadPage(request *pb.PageRequest) (*pb.Page, error) {
 	return &pb.Page{End: request.GetEnd()}, nil
 }
 
+func (*digestMachine) CompareContent(context.Context, *statemachine.Comparison) error { return nil }
+
 func (*digestMachine) Repair(context.Context, []statemachine.PageReader) error {
 	return errors.ErrUnsupported
 }

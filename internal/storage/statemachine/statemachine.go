@@ -24,6 +24,28 @@ var (
 // PageReader calls ReadPage of another replica.
 type PageReader func(*pb.PageRequest) (*pb.Page, error)
 
+// Comparison is the state of StateMachine.CompareContent.
+type Comparison struct {
+	// Cursor is the lowest key that has not been compared.
+	Cursor []byte
+	// Peers is ignored where it fails. No peer has two calls at once.
+	Peers []PageReader
+	// BeforeRestore is called before keys that only a peer has are copied from it.
+	BeforeRestore func(keyCount int) error
+}
+
+// MismatchError reports that a peer has another value in the page that begins at Start.
+type MismatchError struct {
+	Start []byte
+	// Content describes Start for an operator.
+	Content string
+}
+
+func (err MismatchError) Error() string {
+	return fmt.Sprintf("the replica differs from another one at or after %s, so it is not copied until a scrub "+
+		"has made them equal; run `outstep cluster scrub`", err.Content)
+}
+
 // Entry is a committed log entry. Empty Data only advances the applied index.
 // Data is immutable and may be retained.
 type Entry struct {
@@ -61,6 +83,9 @@ type StateMachine interface {
 	ReportDamagedFile(name string, cause error)
 	// ReadPage returns as much of the start of a range as it can read.
 	ReadPage(*pb.PageRequest) (*pb.Page, error)
+	// CompareContent reads every value from the cursor on, records the damage that it finds, and copies the keys that
+	// it lacks from the peers. After a MismatchError, the cursor is past that page.
+	CompareContent(ctx context.Context, comparison *Comparison) error
 	// Repair replaces the damaged files without changing the state, or returns an error. It may delay Apply.
 	// A halted state machine stays halted, but its checkpoints are then intact.
 	Repair(ctx context.Context, peers []PageReader) error

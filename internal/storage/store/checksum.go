@@ -70,8 +70,7 @@ func (hasher *rangeHasher) hashRange(cursor *pb.ContentCursor) error {
 
 	iterator := hasher.iterator
 	isValid := iterator.SeekGE(cursor.GetKey())
-	// These keys differ between correct replicas.
-	for isValid && (iterator.Key()[0] == prefixHeader || iterator.Key()[0] == prefixGarbage) {
+	for isValid && isLocalPrefix(iterator.Key()[0]) {
 		isValid = iterator.SeekGE(makePrefixRange(iterator.Key()[0]).End)
 	}
 	if !isValid {
@@ -86,6 +85,9 @@ func (hasher *rangeHasher) hashRange(cursor *pb.ContentCursor) error {
 	_, err := hasher.hashKeys(start, end)
 	return err
 }
+
+// isLocalPrefix reports whether the keys with prefix differ between correct replicas.
+func isLocalPrefix(prefix byte) bool { return prefix == prefixHeader || prefix == prefixGarbage }
 
 func isRecordKey(key []byte) bool {
 	return (key[0] == prefixRecord || key[0] == prefixSummary || key[0] == prefixMessage) &&
@@ -129,17 +131,13 @@ func isBetween(key, start, end []byte) bool {
 // hashKeys covers the keys in [start, actualEnd). If maxBytes ends that before end, the next range starts there.
 func (hasher *rangeHasher) hashKeys(start, end []byte) (actualEnd []byte, err error) {
 	iterator, result, digest := hasher.iterator, hasher.result, xxhash.New()
-	var framedKey []byte
 	for iterator.SeekGE(start); iterator.Valid() && bytes.Compare(iterator.Key(), end) < 0; iterator.Next() {
 		key := iterator.Key()
 		value, err := readValue(iterator)
 		if err != nil {
 			return nil, err
 		}
-		lengths := uint64(len(key))<<32 | uint64(len(value))
-		framedKey = append(binary.BigEndian.AppendUint64(framedKey[:0], lengths), key...)
-		_, _ = digest.Write(framedKey) // Write never fails.
-		_, _ = digest.Write(value)
+		hashEntry(digest, key, value)
 		result.ReadBytes += uint64(len(key) + len(value))
 		if result.ReadBytes >= hasher.maxBytes {
 			end = append(slices.Clone(key), 0)
@@ -148,6 +146,14 @@ func (hasher *rangeHasher) hashKeys(start, end []byte) (actualEnd []byte, err er
 	}
 	result.Checksum = digest.Sum64()
 	return end, nil
+}
+
+func hashEntry(digest *xxhash.Digest, key, value []byte) {
+	var lengths [8]byte
+	binary.BigEndian.PutUint64(lengths[:], uint64(len(key))<<32|uint64(len(value)))
+	_, _ = digest.Write(lengths[:]) // Write never fails.
+	_, _ = digest.Write(key)
+	_, _ = digest.Write(value)
 }
 
 // readMessage leaves message unchanged if key is absent.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -35,7 +36,18 @@ func (store *Store) ReadPage(request *pb.PageRequest) (*pb.Page, error) {
 	if isUnreadable(err) && len(page.GetKeys()) > 0 {
 		err = nil
 	}
+	if request.GetOmitsContent() {
+		page.Digest, page.Keys, page.Values = computePageDigest(page), nil, nil
+	}
 	return page, cmp.Or(store.damage.getInvalidity(), err)
+}
+
+func computePageDigest(page *pb.Page) uint64 {
+	digest := xxhash.New()
+	for index, key := range page.GetKeys() {
+		hashEntry(digest, key, page.GetValues()[index])
+	}
+	return digest.Sum64()
 }
 
 // fillPage uses one iterator, and so one snapshot. Tight bounds keep it from opening other, possibly damaged tables.

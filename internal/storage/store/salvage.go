@@ -120,7 +120,7 @@ func (s *salvager) readPage(section section) (*pb.Page, error) {
 		}
 		page, err := read(request)
 		if err == nil {
-			page.End = s.findCompleteEnd(section, page)
+			page.End = findCompleteEnd(section, s.store.GetAppliedIndex(), page)
 			if bytes.Compare(page.GetEnd(), section.Start) > 0 {
 				return page, nil
 			}
@@ -162,15 +162,16 @@ func (section section) describeStart() string {
 	return fmt.Sprintf("step %d of the run with UID %s", decodeRecordKey(section.Start).Step, section.run.uid)
 }
 
-// findCompleteEnd returns the key below which page lacks none of the store's keys, or nil.
-func (s *salvager) findCompleteEnd(section section, page *pb.Page) []byte {
+// findCompleteEnd returns the key below which page lacks none of the keys of a replica that has section.run at
+// appliedIndex, or nil.
+func findCompleteEnd(section section, appliedIndex uint64, page *pb.Page) []byte {
 	run, prefix := section.run, section.Start[0]
 	switch {
-	case page.GetAppliedIndex() == s.store.GetAppliedIndex():
+	case page.GetAppliedIndex() == appliedIndex:
 		return page.GetEnd()
 	case run == nil || page.GetRun() == nil || page.GetRun().GetRewindGeneration() != run.rewindGeneration:
 		return nil
-	case page.GetAppliedIndex() > s.store.GetAppliedIndex(), prefix != prefixCarried && hasEqualRecords(run, page),
+	case page.GetAppliedIndex() > appliedIndex, prefix != prefixCarried && hasEqualRecords(run, page),
 		isStagedPrefix(prefix) && page.GetRun().GetOpenTerm() != 0: // Nothing is staged once a run has been opened.
 		return page.GetEnd()
 	case isStagedPrefix(prefix):

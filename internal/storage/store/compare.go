@@ -1,0 +1,139 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/statemachine"
+)
+
+// CompareContent implements statemachine.StateMachine. It compares the keys of a peer that the store must have too, by
+// the rules of salvager with the roles exchanged. A key that only a peer lacks is that peer's fault, and is ignored.
+func (store *Store) CompareContent(ctx context.Context, comparison *statemachine.Comparison) error {
+	comparer := contentComparer{store.newSalvager(ctx, nil), comparison}
+	var sections []section
+	err := store.useDatabase(func(*pebble.DB) (err error) {
+		if err = store.commitBuffer(); err == nil {
+			sections, err = comparer.listSections(pebble.KeyRange{Start: comparison.Cursor, End: []byte{0xff}})
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, section := range sections {
+		for ; bytes.Compare(section.Start, section.End) < 0; section.Start = comparison.Cursor {
+			if err := comparer.comparePage(section); err != nil {
+				return err
+			}
+		}
+	}
+	comparison.Cursor = []byte{0xff}
+	return nil
+}
+
+type contentComparer struct {
+	*salvager
+	*statemachine.Comparison
+}
+
+// comparePage moves the cursor past the first page of section, unless it fails with another error than a mismatch.
+// Equal replicas end a page at the same key, so the peers send only digests unless those differ.
+func (c contentComparer) comparePage(section section) error {
+	digestRequest, digests := c.makePageRequest(section), make([]*pb.Page, len(c.Peers))
+	digestRequest.OmitsContent, digestRequest.AllowsStale = true, true
+	var group sync.WaitGroup
+	for index, read := range c.Peers {
+		group.Go(func() {
+			if page, err := read(digestRequest); err == nil {
+				digests[index] = page
+			}
+		})
+	}
+	own, err := c.store.ReadPage(c.makePageRequest(section))
+	group.Wait()
+	if err != nil {
+		return err
+	}
+	var mismatch error
+	ownDigest := computePageDigest(own)
+	for index, read := range c.Peers {
+		if other := digests[index]; other == nil || other.Digest == ownDigest && bytes.Equal(other.End, own.End) {
+			continue
+		}
+		missing, hasOtherValue := c.findDifferences(section, own, read)
+		if hasOtherValue || section.run == nil && len(missing) > 0 { // Metadata is also in memory.
+			mismatch = statemachine.MismatchError{Start: section.Start, Content: section.describeStart()}
+		} else if len(missing) > 0 {
+			err = errors.Join(err, c.restoreKeys(section.run, own.GetRun().GetRewindGeneration(), missing))
+		}
+	}
+	if err := cmp.Or(err, c.ctx.Err()); err != nil { // The peers do not answer after ctx has ended.
+		return err
+	}
+	c.Cursor = own.GetEnd()
+	return mismatch
+}
+
+// findDifferences compares own, the first page of section, with as much of its range as a peer can read.
+func (c contentComparer) findDifferences(
+	section section, own *pb.Page, read statemachine.PageReader,
+) (missing []pageEntry, hasOtherValue bool) {
+	request := c.makePageRequest(section)
+	request.End, request.AllowsStale = own.GetEnd(), true
+	for bytes.Compare(request.Start, request.End) < 0 {
+		other, err := read(request)
+		if err != nil || section.run != nil && other.GetRun() == nil {
+			break
+		}
+		if isStagedPrefix(section.Start[0]) && own.GetRun().GetOpenTerm() == 0 && other.AppliedIndex > own.AppliedIndex {
+			break // The store may have yet to stage the peer's keys.
+		}
+		if section.run != nil {
+			section.run = newRun(c.store.config, other.GetRun(), nil)
+		}
+		request.Start, request.End = other.GetEnd(), findCompleteEnd(section, other.GetAppliedIndex(), own)
+		for index, key := range other.GetKeys() {
+			if bytes.Compare(key, request.End) >= 0 || isLocalPrefix(key[0]) {
+				continue
+			}
+			if ownIndex, exists := slices.BinarySearchFunc(own.GetKeys(), key, bytes.Compare); !exists {
+				missing = append(missing, pageEntry{key, other.GetValues()[index]})
+			} else if !bytes.Equal(own.GetValues()[ownIndex], other.GetValues()[index]) {
+				hasOtherValue = true
+			}
+		}
+	}
+	return missing, hasOtherValue
+}
+
+// restoreKeys writes entries unless their run has been dropped or rewound since it had rewindGeneration.
+func (c contentComparer) restoreKeys(run *run, rewindGeneration uint64, entries []pageEntry) error {
+	if err := c.BeforeRestore(len(entries)); err != nil {
+		return err
+	}
+	c.store.applyMutex.Lock()
+	defer c.store.applyMutex.Unlock()
+	return c.store.useDatabase(func(database *pebble.DB) error {
+		stored := new(pb.StoredRun)
+		err := cmp.Or(c.store.commitBuffer(), readMessage(database, appendRunKey(nil, prefixRun, run.uid), stored))
+		if err != nil || stored.GetDefinition() == nil || stored.GetRewindGeneration() != rewindGeneration {
+			return err
+		}
+		batch := database.NewBatch()
+		defer batch.Close()
+		for _, entry := range entries {
+			if err := writeValue(batch, entry.key, entry.value); err != nil {
+				return err
+			}
+		}
+		return batch.Commit(pebble.NoSync)
+	})
+}
