@@ -885,9 +885,12 @@ type Reopening struct {
 	// Increases with each attempt to reopen the shard.
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// The lowest clock over all shards before the coordinator used a step of this reopening.
-	MinStep       int32 `protobuf:"varint,3,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinStep int32 `protobuf:"varint,3,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
+	// The step after the shard's own lowest clock while a new term had sealed it. 0 if the coordinator saw no seal, and in
+	// the reopenings of earlier releases.
+	FirstUnsavedStep int32 `protobuf:"varint,4,opt,name=first_unsaved_step,json=firstUnsavedStep,proto3" json:"first_unsaved_step,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reopening) Reset() {
@@ -937,6 +940,13 @@ func (x *Reopening) GetNumber() uint64 {
 func (x *Reopening) GetMinStep() int32 {
 	if x != nil {
 		return x.MinStep
+	}
+	return 0
+}
+
+func (x *Reopening) GetFirstUnsavedStep() int32 {
+	if x != nil {
+		return x.FirstUnsavedStep
 	}
 	return 0
 }
@@ -1141,11 +1151,12 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\x10reopening_number\x18\x04 \x01(\x04R\x0freopeningNumber\x125\n" +
 	"\n" +
 	"reopenings\x18\x05 \x03(\v2\x15.outstep.v1.ReopeningR\n" +
-	"reopenings\"T\n" +
+	"reopenings\"\x82\x01\n" +
 	"\tReopening\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
-	"\bmin_step\x18\x03 \x01(\x05R\aminStep\"a\n" +
+	"\bmin_step\x18\x03 \x01(\x05R\aminStep\x12,\n" +
+	"\x12first_unsaved_step\x18\x04 \x01(\x05R\x10firstUnsavedStep\"a\n" +
 	"\aLineage\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.outstep.v1.GenerationR\vgenerations\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\x8d\x01\n" +

@@ -138,3 +138,15 @@ func SumProgress(shards []*Progress) *Progress {
 	}
 	return total
 }
+
+// ComputeBranchID returns the generation's id, changed by each reopening that may have saved a step up to lastStep.
+func (generation *Generation) ComputeBranchID(lastStep int32) uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	id := generation.GetId()
+	for _, reopening := range generation.GetReopenings() {
+		if step := reopening.GetFirstUnsavedStep(); 0 < step && step <= lastStep {
+			id = id*oddMultiplier + (reopening.GetNumber()<<32 | uint64(reopening.GetShard()))
+		}
+	}
+	return id
+}

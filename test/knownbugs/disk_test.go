@@ -48,7 +48,7 @@ func TestReplicaWithoutAKeyOfTheMessageIndexOmitsNoMessage(t *testing.T) {
 		body = c.waitForBody(server, path)
 		return body == ""
 	})
-	require.Contains(knownbug.ExpectFailure(t), body, "greeting")
+	require.Contains(t, body, "greeting")
 }
 
 func TestShardServesItsRecordsAfterEveryManifestIsLost(t *testing.T) {

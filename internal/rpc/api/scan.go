@@ -7,7 +7,7 @@ import (
 )
 
 // HistoryHeader is in the response to a scan. Its value changes when the run is rewound, or a restore of the disks may
-// have replaced a selected step. If not every agent has saved the last step, a failover counts as such a restore.
+// have replaced a selected step. If not every agent has saved the last step, an election counts as such a restore.
 const HistoryHeader = "Outstep-History"
 
 const rewindIDLength = 16

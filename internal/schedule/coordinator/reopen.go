@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -29,6 +30,8 @@ type reopeningState struct {
 	// confirmedNumber <= latestNumber. Every shard lists the reopening with confirmedNumber, unless that is 0.
 	confirmedNumber, latestNumber uint64
 	proposal                      OperationID
+	// firstUnsavedStep is that of the next listed reopening.
+	firstUnsavedStep int32
 	// callbacks wait until confirmedNumber reaches latestNumber.
 	callbacks []func()
 }
@@ -89,6 +92,8 @@ func (core *Core) continueReopening(run *activeRun, shard int, progress *pb.Prog
 	load, number := run.load, progress.GetReopeningNumber()
 	switch {
 	case progress.GetSealed():
+		state, step := &load.feeds[shard].reopening, progress.GetMinStep()+1
+		state.firstUnsavedStep = min(cmp.Or(state.firstUnsavedStep, step), step)
 		core.reopenShard(run, shard, 0)
 	case number > 0 && number == load.feeds[shard].reopening.latestNumber && !load.isBehindReopenings(shard, number-1):
 		core.publishReopening(run, shard, number)
@@ -99,8 +104,11 @@ func (core *Core) continueReopening(run *activeRun, shard int, progress *pb.Prog
 func (core *Core) publishReopening(run *activeRun, shard int, number uint64) {
 	load, state := run.load, &run.load.feeds[shard].reopening
 	core.cancelOperation(state.proposal) // If only its response was lost, a retry would delay the steps again.
-	load.reopenings = append(slices.Clip(load.reopenings),
-		&pb.Reopening{Shard: int32(shard), Number: number, MinStep: int32(run.schedule.GetLowestSavedClock())})
+	load.reopenings = append(slices.Clip(load.reopenings), &pb.Reopening{
+		Shard: int32(shard), Number: number, MinStep: int32(run.schedule.GetLowestSavedClock()),
+		FirstUnsavedStep: state.firstUnsavedStep,
+	})
+	state.firstUnsavedStep = 0
 	if len(load.reopenings) >= maxReopeningCount {
 		core.restartCause = fmt.Errorf("the shards of run %q were reopened %d times in one generation",
 			run.description.GetName(), len(load.reopenings))

@@ -158,7 +158,8 @@ func (cluster *Cluster) readStaleLineage(
 
 // GetHistoryID returns a value that changes if the selected records may have changed, so that a client can resume a
 // scan. Besides a rewind, the cause may be a restore of all shards, which leaves them consistent on another branch.
-// Each branch begins with a generation, and one that began at or above the last step has saved no selected record.
+// Each branch begins with a generation or a reopening, and one that began at or above the last step has saved no
+// selected record.
 func (cluster *Cluster) GetHistoryID(ctx context.Context, run *pb.Run, selection api.Selection) (string, error) {
 	progress, err := cluster.GetShardLineage(ctx, 0, world.RunUID(run.GetUid()))
 	if err != nil {
@@ -167,7 +168,7 @@ func (cluster *Cluster) GetHistoryID(ctx context.Context, run *pb.Run, selection
 	var lastWriter uint64
 	for _, generation := range progress.GetLineage().GetGenerations() {
 		if world.Step(generation.GetMinStep()) < selection.LastStep {
-			lastWriter = generation.GetId()
+			lastWriter = generation.ComputeBranchID(int32(selection.LastStep))
 		}
 	}
 	isWriterDropped := lastWriter == 0 && progress.GetLineage().GetTruncated()

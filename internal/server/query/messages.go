@@ -35,7 +35,7 @@ func (cluster *Cluster) MergeMessages(ctx context.Context, request *pb.ReadMessa
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range min(cluster.GetShardCount(), len(ids)) {
 		read := func(ctx context.Context, reader shardReader) (*pb.MessageList, error) {
-			return reader.ReadMessages(ctx, &pb.ReadMessagesRequest{
+			return cluster.readComparedMessages(ctx, reader, &pb.ReadMessagesRequest{
 				Run: newRecordSource(shard, run), Generation: request.GetGeneration(),
 				Cursors: request.GetCursors(), LastStep: request.GetLastStep(),
 			})
@@ -51,7 +51,7 @@ func (cluster *Cluster) MergeMessages(ctx context.Context, request *pb.ReadMessa
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(merged, func(a, b *pb.Message) int { return a.GetKey().Compare(b.GetKey()) })
+	slices.SortFunc(merged, compareMessageKeys)
 	merged = slices.Clone(merged[:min(len(merged), pb.MessagePageSize)])
 	for _, message := range merged {
 		if message.GetFrom() == "" {

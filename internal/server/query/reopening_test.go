@@ -7,20 +7,20 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
-	"outstep/test/fixtures/knownbug"
 )
 
 // A shard that has lost only steps which the coordinator had not seen is reopened in the same generation.
 func TestTheHistoryIDChangesIfAReopenedShardSavesASelectedStepAgain(t *testing.T) {
-	var ids []string
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
-		reopened := &pb.Generation{Id: 1, ReopeningNumber: 1, Reopenings: []*pb.Reopening{{Number: 1, MinStep: 4}}}
-		for _, generation := range []*pb.Generation{{Id: 1}, reopened} {
-			f.readers.Store(uint64(1), lineageNode{&f.local, &pb.Lineage{Generations: []*pb.Generation{generation}}})
+		getID := func(reopenings ...*pb.Reopening) string {
+			lineage := &pb.Lineage{Generations: []*pb.Generation{{Id: 1, Reopenings: reopenings}}}
+			f.readers.Store(uint64(1), lineageNode{&f.local, lineage})
 			id, err := f.GetHistoryID(t.Context(), f.run, api.Selection{LastStep: 5})
 			require.NoError(t, err)
-			ids = append(ids, id)
+			return id
 		}
+		require.False(t, api.IsSameHistory(getID(), getID(&pb.Reopening{Number: 1, MinStep: 4, FirstUnsavedStep: 5})))
+		require.True(t, api.IsSameHistory(getID(), getID(&pb.Reopening{Number: 1, MinStep: 4, FirstUnsavedStep: 6})),
+			"an election has kept step 5, although the coordinator had not seen it")
 	})
-	require.False(knownbug.ExpectFailure(t), api.IsSameHistory(ids[0], ids[1]))
 }

@@ -135,7 +135,7 @@ func listMessageRangesAbove(database *pebble.DB, uid world.RunUID, keptStep worl
 
 // ReadMessages returns the shard's first pb.MessagePageSize messages that match request.
 func (store *Store) ReadMessages(request *pb.ReadMessagesRequest) (*pb.MessageList, error) {
-	reader := &messageReader{lastStep: world.Step(request.GetLastStep())}
+	reader := &messageReader{lastStep: world.Step(request.GetLastStep()), omitsBodies: request.GetOmitsBodies()}
 	err := store.useRun(world.RunUID(request.GetRun().GetRunUid()), func(run *run) error {
 		if err := store.callLocked(func() error { return run.checkMessageRequest(request) }); err != nil {
 			return err
@@ -164,9 +164,10 @@ func (run *run) checkMessageRequest(request *pb.ReadMessagesRequest) error {
 }
 
 type messageReader struct {
-	run      *run
-	lastStep world.Step
-	messages []*pb.Message
+	run         *run
+	lastStep    world.Step
+	omitsBodies bool
+	messages    []*pb.Message
 }
 
 func (reader *messageReader) readMailboxes(database *pebble.DB, cursors []*pb.MailboxKey) error {
@@ -220,6 +221,9 @@ func (reader *messageReader) appendMessage(iterator *pebble.Iterator, key mailbo
 	} else {
 		message.Body, err = readValue(iterator)
 		message.Body = bytes.Clone(message.Body)
+	}
+	if reader.omitsBodies { // Reading the value has verified its key.
+		message.Body = nil
 	}
 	message.Key = pb.NewMailboxKey(key.recipient, key.MessageKey)
 	reader.messages = append(reader.messages, message)

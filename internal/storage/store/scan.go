@@ -65,7 +65,7 @@ func (store *Store) Scan(uid world.RunUID, request ScanRequest, send func(*pb.Re
 		err := store.callLocked(func() error {
 			for _, generation := range run.published.lineage.GetGenerations() {
 				if generation.GetHasRecords() && world.Step(generation.GetMinStep()) < request.LastStep {
-					lastWriter = generation.GetId()
+					lastWriter = generation.ComputeBranchID(int32(request.LastStep))
 				}
 			}
 			if !request.AllowUnsaved {

@@ -2,13 +2,17 @@ package store
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/storage/datadir"
+	"outstep/internal/world"
 )
 
 // Each flush and compaction computes the checksums of its blocks from memory, so they do not show a value that changed
@@ -58,10 +62,23 @@ func decodeValue(key, value []byte) (payload []byte, err error) {
 	case equalCount >= len(valueMagic)-1 && len(value) >= valueHeaderBytes &&
 		binary.LittleEndian.Uint32(value[len(valueMagic):]) == computeValueChecksum(key, value[valueHeaderBytes:]):
 		return value[valueHeaderBytes:], nil
-	case equalCount == len(valueMagic):
+	case equalCount == len(valueMagic) || !isLegacyValue(key, value):
 		return nil, valueChecksumError{slices.Clone(key)}
 	}
 	return value, nil
+}
+
+// isLegacyValue reports whether an earlier format may have written value, which a damaged header almost never allows.
+func isLegacyValue(key, value []byte) bool {
+	switch key[0] {
+	case prefixRecord, prefixSummary:
+		var record world.Record
+		remaining, err := world.DecodeRecord(value, &record)
+		return err == nil && len(remaining) == 0 && isRecordKey(key) && record.AgentStep == decodeRecordKey(key)
+	case prefixMessage:
+		return len(value) == 0 || json.Valid(value)
+	}
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(value, new(emptypb.Empty)) == nil
 }
 
 // valueChecksumError is recorded by handleError.

@@ -28,6 +28,22 @@ func TestDecodeValue_NeverReturnsAnotherPayloadAfterABitFlip(t *testing.T) {
 	}
 }
 
+func TestDecodeValue_TakesNoDamagedHeaderForAValueOfAnEarlierFormat(t *testing.T) {
+	store, step := openWithMessages(t), world.AgentStep{Step: 1}
+	for _, key := range [][]byte{
+		appendRecordKey(nil, prefixRecord, 1, step), appendRecordKey(nil, prefixSummary, 1, step),
+		makeMailboxStart(prefixMessage, 1, 0, 1), appendRunKey(nil, prefixRun, 1),
+	} {
+		value := readStoredValue(t, store, key)
+		_, err := decodeValue(key, value[valueHeaderBytes:])
+		require.NoError(t, err)
+		for _, damage := range []string{"\xff\x01", "\x00\x00\x00\x00", "\xff\xff\xff\xff\xff\xff\xff\xff"} {
+			_, err := decodeValue(key, append([]byte(damage), value[len(damage):]...))
+			require.ErrorIs(t, err, datadir.ErrCorrupt, "key %x, header %x", key, damage)
+		}
+	}
+}
+
 // readStoredValue returns a value with its checksum.
 func readStoredValue(t *testing.T, store *Store, key []byte) (value []byte) {
 	require.NoError(t, errors.Join(store.Flush(), readKey(store.database, key, func(iterator *pebble.Iterator) error {
