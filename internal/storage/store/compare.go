@@ -93,7 +93,8 @@ func (c contentComparer) findDifferences(
 		if err != nil || section.run != nil && other.GetRun() == nil {
 			break
 		}
-		if isStagedPrefix(section.Start[0]) && own.GetRun().GetOpenTerm() == 0 && other.AppliedIndex > own.AppliedIndex {
+		isStaging := isStagedPrefix(section.Start[0]) && own.GetRun().GetOpenTerm() == 0
+		if isStaging && other.GetAppliedIndex() > own.GetAppliedIndex() {
 			break // The store may have yet to stage the peer's keys.
 		}
 		if section.run != nil {
