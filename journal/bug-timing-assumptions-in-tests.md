@@ -36,3 +36,6 @@ on a machine that starves them for that long.
 **The harness's file system.** A server in a power-loss case stopped with "no such file" for a table's copy. The harness opened each new
 file a second time by name, and the store had removed it in between. It now duplicates the descriptor:
 `TestAFileThatIsRemovedDuringItsCreationCanBeWritten`.
+
+**A lost power cut.** Under `nohup`, a server inherited an ignored SIGHUP, so it survived a simulated power loss in its first milliseconds. The harness now
+restores the default for its processes.

@@ -16,7 +16,8 @@ var remoteBugs = []caseBug{
 	},
 	{
 		plantBug("messages_of_half_staged_fork",
-			replaceCode("server/shardserver", "messages.go", "return store.ErrNotSaved", "return nil")),
+			replaceCode("server/shardserver", "messages.go", "return store.ErrNotSaved", "return nil"),
+			replaceCode("server/query", "secondreplica.go", "return nil, errMessageMissing", "return list, nil")),
 		"remote_fork_with_lagging_follower", oneOnThree, `undelivered messages have \d+ of \d+ bytes`,
 	},
 	{

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"os/signal"
 	"regexp"
 	"slices"
 	"strconv"
@@ -77,6 +78,10 @@ type Cluster struct {
 
 // Start starts the servers and waits until they are ready. The end of the test stops every process.
 func Start(t testing.TB, config Config) *Cluster {
+	if signal.Ignored(syscall.SIGHUP) {
+		// A server would inherit that from nohup, and miss a CutPower until it has installed its own handler.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
 	cluster := &Cluster{t: t, config: config, lastPort: firstPort, host: reserveHost(t)}
 	t.Cleanup(cluster.stopProcesses)
 	for range config.ServerCount {
