@@ -15,3 +15,4 @@ timeout, but until then such a service cannot be told from a hung or slowly star
 fixtures are queues that the window rightly shortens.
 
 **Tests.** `admission/batchsearch_test.go`, `TestARunAdvancesOnAServerThatAnswersOnlyLargeBatches`.
+`TestAServerThatAnswersOnlyLargeBatchesCausesNoTimeout` is expected to fail.

@@ -21,3 +21,4 @@ steps and a ban give the same reports, so only another call can tell them apart.
 **Remaining.** Eight or more adjacent faulty steps look like a ban, and renew it.
 
 **Test.** `TestAFewRejectedStepsOfASlowRunDoNotStopTheOthers`.
+`TestManyAdjacentRejectedStepsOfASlowRunDoNotStopTheOthers` is expected to fail.

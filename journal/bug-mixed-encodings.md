@@ -13,6 +13,6 @@ ends with one is never refused.
 a line feed and any delimiter. If the file is valid UTF-16, those bytes must now spell a complete row, with the file's own delimiter and as many cells as its header.
 
 **Remaining.** A file whose last characters do that, such as two columns that end in 上本町, is byte for byte a file with an appended row. It is refused, with
-the advice to end it with a line break.
+the advice to end it with a line break. `TestUTF16TextThatSpellsACompleteUTF8RowIsAccepted` is expected to fail.
 
 **Tests.** `TestRowsThatWereAppendedInAnotherEncodingAreRefused`, `TestUTF16TextThatAlsoSpellsAUTF8RowIsAccepted` and `TestAgentsFileInTwoEncodingsIsRefused`.

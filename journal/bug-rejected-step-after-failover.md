@@ -28,3 +28,4 @@ can be blamed on a step. A cache that is less than eight times as fast as the mo
 **Tests.** `TestAStepThatAloneIsRejectedPausesTheRunAfterAFailoverToo`, and the last three of `dispatch/replay_test.go`.
 `TestAnOutageCausesNoPauseAfterAFailover` gave the dispatcher the same reports as the first of these and required the opposite
 result. It now has the case that was reported: a lagging agent.
+`TestARejectedLastStepRepeatsNoSuccessfulCall` and `TestARejectedLastStepPausesTheRunAfterAFailover` are expected to fail.

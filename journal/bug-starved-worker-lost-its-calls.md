@@ -37,3 +37,5 @@ A worker behind a slow relay could so be taken for crashed after 500 ms. Such a 
 
 **Tests.** `TestSessionTimeout_IsLongerAfterALateHeartbeat`, `TestSessionTimeout_IsLongerForAWorkerThatReturnsAfterAnExpiry`,
 `TestPollAwaitedWorkers_ReportsNoWorkerThatIsLikelyAlive`.
+
+A late worker that then freezes holds its steps for the longer timeout. `TestSessionTimeout_IsNotLongerForALateWorkerThatFreezes` is expected to fail.

@@ -5,49 +5,12 @@ dashboard. Each was then compared with the [guarantees](../docs/reference/guaran
 
 ## Known issues
 
-| Limit | Entry, and a test that is expected to fail |
-| --- | --- |
-| One disk returns to a block-level snapshot | [reverted-disk-voted](bug-reverted-disk-voted.md), `TestOneRevertedDiskLosesNoSavedStep` |
-| Emptied founders deny saved records; now only once they have a run | [emptied-founders-denied-saved-records](bug-emptied-founders-denied-saved-records.md), `TestEmptiedFoundersWithANewRunDoNotDenyASavedRecord` |
-| Wrong content under valid checksums is served; changed values no longer are | [wrong-value-is-served](bug-wrong-value-is-served.md), `TestReplicaWithoutAKeyOfTheMessageIndexOmitsNoMessage` |
-| New replicas copy wrong content; now only missing keys and values of earlier releases | [wrong-value-is-served](bug-wrong-value-is-served.md), `TestRepair_CheckpointCopiesNoStoreThatLacksAKey` |
-| A record that is corrupt on every replica keeps its shard from moving | [lost-record-pinned-its-shard](bug-lost-record-pinned-its-shard.md), `TestRepair_ShardWithALostRecordReplacesADisk` |
-| No store of a shard opens | [no-store-opens](bug-no-store-opens.md), `TestShardServesItsRecordsAfterEveryManifestIsLost` |
-| A removed majority starts again, cut off | [removed-servers-served-an-old-history](bug-removed-servers-served-an-old-history.md), `TestServersThatARecoveryRemovedServeNoOldHistory` |
-| A partition separates two shards' majorities; now only if no worker reaches both leaders | [partition-between-majorities](bug-partition-between-majorities.md), `TestRunAdvancesBetweenTwoMajoritiesIfTheWorkerNeedsARelay` |
-| A shard that is down is not compared after a rollback | [reads-join-two-histories](bug-reads-join-two-histories.md), `TestMixedHistoriesStayUnreadableWhileAShardIsDown` |
-| A scan misses a rollback of only the very latest steps | [reads-join-two-histories](bug-reads-join-two-histories.md), `TestTheHistoryIDChangesIfAReopenedShardSavesASelectedStepAgain` |
-| `recover` undoes a decommission | [recovery-excluded-servers-with-later-steps](bug-recovery-excluded-servers-with-later-steps.md), `TestCore_RecoverCluster_KeepsADecommissionThatTheSurvivorsMissed` |
-| A backup starts again after a failover | [backup-restarts-at-failover](bug-backup-restarts-at-failover.md), `TestBackupContinuesThroughAFailover` |
-| A killed Slurm job loses steps | [killed-slurm-job-loses-steps](bug-killed-slurm-job-loses-steps.md), `TestTheSlurmScriptKeepsTheSavedStepsOfAKilledJob` |
-| A dashboard sends the token to the port's next owner; now only behind a proxy | [dashboard-sent-token-to-next-port-owner](bug-dashboard-sent-token-to-next-port-owner.md), `TestThePortsNextOwnerGetsNoTokenThroughAProxy` |
-| Unexplained repeats and stalls at the highest rates | [unexplained-repeats-and-stalls](bug-unexplained-repeats-and-stalls.md), without a test |
-| Cheap calls admit many expensive ones | [cheap-calls-admitted-expensive-ones](bug-cheap-calls-admitted-expensive-ones.md), `TestACostJumpKeepsABudgetThatIsNotInTokens` |
-| Mild truncation is missed; now only in old runs and at unusual contexts | [mildly-truncated-prompts](bug-mildly-truncated-prompts.md), `TestReplyToAMildlyTruncatedPromptIsNotSaved` |
-| Calls time out after a server slows down | [slowdown-repeats-calls](bug-slowdown-repeats-calls.md), `TestAServerThatSlowsDownGetsFewRepeatedCalls` |
-| Fast paid calls without usage count as free | [paid-calls-without-usage-were-free](bug-paid-calls-without-usage-were-free.md), `TestEstimatedBudgetCountsPaidCallsThatOnlyMoveTheirAgent` |
-| A fork of a fork cannot undo a wake | [fork-cannot-undo-wake](bug-fork-cannot-undo-wake.md), `TestForkOfAForkCanUndoAWake` |
-| A withdrawn draft is saved; now only after unusual phrases | [draft-saved-as-action](bug-draft-saved-as-action.md), `TestDraftLabelInAnotherLanguageIsRecognized` |
-| A hanging run takes the others' slots; now only if it has never been answered | [hanging-run-took-all-slots](bug-hanging-run-took-all-slots.md), `TestARunGetsSlotsFromOneThatWasNeverAnswered` |
-| Slow calls are taken for a hang | [slow-calls-taken-for-hang](bug-slow-calls-taken-for-hang.md), `TestSlowStepsThatShareAWorkerAreNotRepeated` |
-| A restore forgets later spending | [restore-forgets-spending](bug-restore-forgets-spending.md), `TestCallBudgetHoldsAcrossARestore` |
-| A key in a URL's path or host is stored | [key-in-url-path](bug-key-in-url-path.md), `TestKeyInThePathOfAModelURLIsNotStored` |
-| A rejected step never pauses the run; now only a last step after a failover | [rejected-step-after-failover](bug-rejected-step-after-failover.md), `TestARejectedLastStepPausesTheRunAfterAFailover` |
-| A budget grant under Slurm undoes a change | [slurm-grant-undoes-changes](bug-slurm-grant-undoes-changes.md), `TestABudgetGrantOfTheSlurmScriptKeepsAChangedSetting` |
-| A first `follows` or long paths restart the coordinator | [one-run-restarts-coordinator](bug-one-run-restarts-coordinator.md), `TestFirstFollowsOfALaggardRestartsNoCoordinator` |
-| Inputs after a failover exceed a worker's memory limit | [rechecks-exceed-worker-memory](bug-rechecks-exceed-worker-memory.md), `TestQueuedBytes_LimitRechecksToo` |
-| A large input on a slow link ends a session | [large-input-ends-session](bug-large-input-ends-session.md), `TestInputThatTakesSecondsToArriveEndsNoSession` |
-| `explain` names the wrong blocker; now only an idle one | [explain-named-no-blocker](bug-explain-named-no-blocker.md), `TestGetBlockerNamesNoIdleAgentThatItsRegionHasAdvanced` |
-| Slow free steps without usage count as paid | [paid-calls-without-usage-were-free](bug-paid-calls-without-usage-were-free.md), `TestEstimatedBudgetCountsNoSlowFreeStep` |
-| A hung large file operation is noticed late | [large-hung-operation-noticed-late](bug-large-hung-operation-noticed-late.md), `TestTimedFS_ReportsAHungRemovalWithinSeconds` |
-| Random rejections almost stop a run; now only at times, for minutes | [random-rejections-stopped-run](bug-random-rejections-stopped-run.md), `TestRandomRejectionsAreAlwaysRecognizedWithinTwoMinutes` |
-| A server that answers only large batches causes timeouts; the run now continues | [batch-server-never-answered](bug-batch-server-never-answered.md), `TestAServerThatAnswersOnlyLargeBatchesCausesNoTimeout` |
+The [README](../README.md#known-issues) lists the limits that are open bugs. Each has a `bug-` entry here, which names its expected failure.
 
 ## Design that breaks no promise
 
 | Limit | Reason |
 | --- | --- |
-| An old cluster absorbs or stops new servers with its ids, addresses and token | They look like its own emptied or removed servers, for which the second and third promises require this. |
 | Servers exit as diverged after a majority was lost or rolled back | Two histories have saved steps. Choosing one automatically would discard the other. |
 | Replicas that differ without a majority are not repaired | Nothing shows which is right, and a guess could discard the only correct copy. |
 | Two of five servers can stop or lose a shard of three replicas | The promises count a majority of replicas, and `set-replicas 5` raises it. |

@@ -1,0 +1,16 @@
+package scenario
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"outstep/test/fixtures/knownbug"
+)
+
+func TestUTF16TextThatSpellsACompleteUTF8RowIsAccepted(t *testing.T) {
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id,city\nada,上本町")
+	require.NoError(t, err)
+	require.NoError(knownbug.ExpectFailure(t), scanCSVText(encoded))
+}
