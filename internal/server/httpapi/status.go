@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -69,13 +70,15 @@ func (handler *handler) getStatus(ctx context.Context, run *pb.Run) (*api.RunSta
 	if err != nil {
 		return nil, err
 	}
-	if lastStep := run.GetSpec().GetSteps(); progress.GetMaxStep() > lastStep {
-		// Either the run has been extended since it was read, or the catalog was rolled back.
+	lastStep := run.GetSpec().GetSteps()
+	if run.GetState() == pb.RunState_RUN_STATE_PAUSED || progress.GetMaxStep() > cmp.Or(run.GetPauseStep(), lastStep) {
+		// The clocks may belong to a later entry, which has resumed or extended the run.
 		current, err := handler.Cluster.GetRun(ctx, run.GetName())
 		if err != nil {
 			return nil, err
 		}
-		if current.GetUid() == run.GetUid() && current.GetSpec().GetSteps() > lastStep {
+		if current.GetUid() == run.GetUid() && (current.GetSpec().GetSteps() > lastStep ||
+			current.GetState() != run.GetState() || current.GetPauseStep() != run.GetPauseStep()) {
 			return handler.getStatus(ctx, current)
 		}
 	}

@@ -21,18 +21,35 @@ func TestStatusIsCompletedOnlyWhileEveryStepIsSaved(t *testing.T) {
 	require.Contains(t, rolledBack.Reason, "has lost steps")
 }
 
-func TestStatusHasNoClockAboveItsLastStepDuringAnExtension(t *testing.T) {
+// getOvertakenStatus reads the catalog entry earlier, and then the clocks of a running run at step 6.
+func getOvertakenStatus(t *testing.T, earlier *pb.Run) (status api.RunStatus) {
 	handler, node := newReadingHandler(4)
-	extended := node.State.Run.Swap(&pb.Run{
-		Uid: 7, Name: fakeshards.RunName, State: pb.RunState_RUN_STATE_COMPLETED, Spec: &pb.RunSpec{Steps: 5},
-	})
+	earlier.Uid, earlier.Name = 7, fakeshards.RunName
+	later := node.State.Run.Swap(earlier)
 	node.Intercept = func(context.Context, int32) error {
-		node.State.Run.Store(extended)
+		node.State.Run.Store(later)
 		node.State.SetClocks(6)
 		return nil
 	}
-	var status api.RunStatus
 	require.NoError(t, json.Unmarshal([]byte(getOutcome(t, handler, newGetRequest(runPath))), &status))
+	return status
+}
+
+func TestStatusHasNoClockAboveItsLastStepDuringAnExtension(t *testing.T) {
+	status := getOvertakenStatus(t, &pb.Run{State: pb.RunState_RUN_STATE_COMPLETED, Spec: &pb.RunSpec{Steps: 5}})
 	require.Equal(t, api.StateRunning, status.State)
 	require.EqualValues(t, fakeshards.LastStep, status.Steps)
+}
+
+func TestStatusJoinsNoPauseWithTheClocksAfterAResume(t *testing.T) {
+	for _, earlier := range []*pb.Run{
+		{State: pb.RunState_RUN_STATE_PAUSED},
+		{State: pb.RunState_RUN_STATE_PAUSED, PauseStep: 5},
+		{State: pb.RunState_RUN_STATE_RUNNING, PauseStep: 5},
+	} {
+		earlier.Spec = &pb.RunSpec{Steps: fakeshards.LastStep}
+		status := getOvertakenStatus(t, earlier)
+		require.Equal(t, api.StateRunning, status.State)
+		require.Zero(t, status.PauseStep)
+	}
 }
