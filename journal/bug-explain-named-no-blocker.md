@@ -9,10 +9,11 @@ the true blocker.
 
 **Fix.** It takes the laggard that could come closest. If any laggard is within the cutoff, that one is.
 
-**Still open.** An idle agent that can wake is seen at its last saved step, although its region may have derived later ones. An
-exact answer needs a request to that region, which was not attempted.
+**Idle agents.** One that can wake is seen at its last saved step, although its region may have derived later ones. The scan now prefers any
+other laggard within reach. An idle agent that has a blocker of its own has derived nothing, so only the end of a chain can be wrong. Such a request
+gets 503, which the command repeats. Asking the regions to save their deferred steps would instead let a dashboard slow a run.
 
-**Cost.** Under `max_neighbors`, `explain` always scans all agents, and its chain can be longer.
+**Cost.** Under `max_neighbors`, `explain` always scans all agents, and its chain can be longer. With regions and idle agents, it can wait.
 
-**Tests.** `TestGetBlockerNamesNoLaggardBeyondMaxNeighborsWithoutAnIndex`.
-`TestGetBlockerNamesNoIdleAgentThatItsRegionHasAdvanced` is expected to fail.
+**Tests.** `TestGetBlockerNamesNoLaggardBeyondMaxNeighborsWithoutAnIndex`, `TestGetBlockerNamesNoIdleAgentThatItsRegionHasAdvanced` and
+`TestExplanationEndsAtNoIdleAgentThatARegionMayHaveAdvanced`.

@@ -81,13 +81,19 @@ func (core *Core) ExplainAgent(now time.Duration, uid world.RunUID, agent world.
 	if agent < 0 || int(agent) >= len(run.load.ids) {
 		return nil, catalog.NewRefusal(catalog.NotFound, "the run has no agent with index %d", agent)
 	}
-	for explanation := new(pb.Explanation); ; {
+	for explanation, isBlocker := new(pb.Explanation), false; ; {
 		step := run.getStepStatus(now, agent)
 		explanation.Chain = append(explanation.Chain, run.convertStepStatus(step))
 		if step.Phase != dispatch.PhaseBlocked && step.Phase != dispatch.PhaseThrottled {
+			// A region may have advanced the last blocker. That ends with its next save, or with the regions
+			// of a run that stalls.
+			if isBlocker && step.Phase == dispatch.PhaseSaving && run.load.board.MayHaveUnknownSteps(agent) {
+				return nil, catalog.NewRefusal(catalog.Unavailable,
+					"the idle steps of agent %q, a possible blocker, are not saved yet", run.load.ids[agent])
+			}
 			return explanation, nil
 		}
-		agent = step.Blocker
+		agent, isBlocker = step.Blocker, step.Phase == dispatch.PhaseBlocked
 	}
 }
 

@@ -198,6 +198,22 @@ func TestExplanationNamesBlockersWithoutAnIndex(t *testing.T) {
 	require.True(t, f.hasRegions())
 }
 
+func TestExplanationEndsAtNoIdleAgentThatARegionMayHaveAdvanced(t *testing.T) {
+	const waiter, sleeper = 0, 1
+	f := newRegionFixture(t)
+	f.storage.entry.Spec.MaxSkew = 3
+	f.startCore(rowPolicy)
+	f.runInterval(rowAgentCount)
+	f.silentNodes = []uint64{2, 3}
+	f.latestSteps[sleeper].Idle = world.IdlePeriod{SourceStep: 2, LastStep: 100, Wake: world.WakeOnChange}
+	for _, agent := range []world.AgentIndex{waiter, sleeper, 2, 3, 4, waiter} {
+		f.saveNextStep(agent)
+	}
+	_, err := f.core.ExplainAgent(f.now, runUID, waiter)
+	require.ErrorContains(t, err, `the idle steps of agent "01", a possible blocker, are not saved yet`)
+	require.True(t, f.hasRegions())
+}
+
 func TestCallBudgetIsExactAndPausesADelegatedRun(t *testing.T) {
 	const budget = 3*rowAgentCount + 5
 	f := newRegionFixture(t)

@@ -9,7 +9,6 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 )
 
 // newLineBoard has an agent at each of the coordinates, a MaxSpeed of 1 and a MaxSkew of 10.
@@ -204,7 +203,7 @@ func TestGetBlockerNamesNoIdleAgentThatItsRegionHasAdvanced(t *testing.T) {
 	settleRegions(t, board, regions)
 	require.Contains(t, board.DrainIdleSteps(nil), world.AgentStep{Agent: sleeper, Step: 5})
 	blocker, _, _ := board.GetBlocker(waiter)
-	require.EqualValues(knownbug.ExpectFailure(t), laggard, blocker)
+	require.EqualValues(t, laggard, blocker)
 }
 
 // Its projected clock is at the skew limit, and its saved one is the lowest, so it could name itself.

@@ -89,9 +89,16 @@ func (board *Scoreboard) projectLocation(agent world.AgentIndex) location {
 	return projected
 }
 
+// MayHaveUnknownSteps reports whether a region may have derived steps of the agent that projectLocation cannot.
+// If the agent has a blocker at its saved clock, no region has.
+func (board *Scoreboard) MayHaveUnknownSteps(agent world.AgentIndex) bool {
+	status := &board.agents[agent]
+	return !board.HasIndex() && status.isIdle() && status.wake != world.WakeNever
+}
+
 // scanForBlockers returns center, and after each agent the slowest laggard within reach of it, which keeps the chain
 // short. Under MaxNeighbors it takes the laggard with the least distance bound instead, which blocks if any does.
-// It does not know the steps that a region has derived in a period that can wake.
+// Otherwise it prefers a laggard whose clock is certain; see MayHaveUnknownSteps.
 func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 	if center.step == board.lowestClock {
 		return []location{center}
@@ -102,6 +109,10 @@ func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 	}
 	isPreferred := func(waiter, laggard, previous location) bool {
 		if rules.MaxNeighbors == 0 || previous == waiter {
+			isCertain := !board.MayHaveUnknownSteps(laggard.agent)
+			if previous != waiter && isCertain == board.MayHaveUnknownSteps(previous.agent) {
+				return isCertain && laggard.step < waiter.step
+			}
 			return laggard.step < previous.step
 		}
 		search := blockerSearch{clock: waiter.step, maxSpeed: rules.MaxSpeed}
@@ -121,7 +132,8 @@ func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 			!isThrottled && !rules.Metric.IsWithin(center.Position, other.Position, lag*rules.GetReach(1)) {
 			continue
 		}
-		if other.step == board.lowestClock && (isThrottled || rules.MaxNeighbors == 0 && isInReach(center, other)) {
+		if other.step == board.lowestClock &&
+			(isThrottled || rules.MaxNeighbors == 0 && isInReach(center, other) && !board.MayHaveUnknownSteps(agent)) {
 			return []location{center, other}
 		}
 		candidates = append(candidates, other)
