@@ -1511,9 +1511,11 @@ type WakeTest struct {
 	// SHA-256 of that input and of the run's idle periods. Unlike a uid, it survives a restore.
 	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// A big-endian integer. Bit i is set if a neighbor, and no edit of its own, has ended the period of agent i.
-	WokenAgents   []byte `protobuf:"bytes,3,opt,name=woken_agents,json=wokenAgents,proto3" json:"woken_agents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WokenAgents []byte `protobuf:"bytes,3,opt,name=woken_agents,json=wokenAgents,proto3" json:"woken_agents,omitempty"`
+	// This fork, or one between it and run, has removed an agent.
+	HasRemovedAgents bool `protobuf:"varint,4,opt,name=has_removed_agents,json=hasRemovedAgents,proto3" json:"has_removed_agents,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WakeTest) Reset() {
@@ -1565,6 +1567,13 @@ func (x *WakeTest) GetWokenAgents() []byte {
 		return x.WokenAgents
 	}
 	return nil
+}
+
+func (x *WakeTest) GetHasRemovedAgents() bool {
+	if x != nil {
+		return x.HasRemovedAgents
+	}
+	return false
 }
 
 // ParamChange replaces RunSpec.params in the requests of a step and of later ones.
@@ -1956,11 +1965,12 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\fedits_digest\x18\x04 \x01(\fR\veditsDigest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x05 \x01(\tR\thistoryId\x121\n" +
-	"\twake_test\x18\x06 \x01(\v2\x14.outstep.v1.WakeTestR\bwakeTest\"W\n" +
+	"\twake_test\x18\x06 \x01(\v2\x14.outstep.v1.WakeTestR\bwakeTest\"\x85\x01\n" +
 	"\bWakeTest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12!\n" +
-	"\fwoken_agents\x18\x03 \x01(\fR\vwokenAgents\"9\n" +
+	"\fwoken_agents\x18\x03 \x01(\fR\vwokenAgents\x12,\n" +
+	"\x12has_removed_agents\x18\x04 \x01(\bR\x10hasRemovedAgents\"9\n" +
 	"\vParamChange\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x16\n" +
 	"\x06params\x18\x02 \x01(\tR\x06params\"\xe4\a\n" +

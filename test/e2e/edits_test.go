@@ -139,6 +139,7 @@ func TestForksAtOneStepWakeTheAgentsThatTheirNetEditsWake(t *testing.T) {
 	submitFork(submitFork(changed, addVisitor, 4, 5, 6), restoreNeighbor, 6)
 	submitFork(submitFork(changed, `{"id":"ada"}`, 4, 5, 6), restoreNeighbor, 4, 5, 6)
 
+	removed := submitFork(origin, `{"id":"bo","remove":true}`, 6)
 	backupPath := filepath.Join(t.TempDir(), "origin.backup")
 	origin.runCommand("backup", "--output", backupPath)
 	origin.runCommand("delete", "--yes")
@@ -148,6 +149,10 @@ func TestForksAtOneStepWakeTheAgentsThatTheirNetEditsWake(t *testing.T) {
 		submitFork(parent, restoreNeighbor+"\n"+`{"id":"ada"}`, 4, 5, 6)
 	}
 	submitFork(moved, addVisitor, 6)
+	submitFork(moved, `{"id":"a","x":41,"y":0}`, 4, 5, 6)
+	const addNeighborAgain = `{"id":"bo","x":41,"y":0,"public":1}`
+	cluster.startCommand(t, "submit", removed.writeEditedFork(path, 3, addNeighborAgain)).requireExit(2, "whether idle")
 	cluster.startCommand(t, "restore", backupPath).requireExit(0)
 	submitFork(changed, restoreNeighbor, 6)
+	submitFork(removed, addNeighborAgain, 6)
 }

@@ -108,15 +108,17 @@ func (snapshot *Snapshot) WakeAgents(rules world.Rules, agents world.SortedAgent
 		return nil, nil
 	}
 	compareNeighbors, wokenAgents := baseline.newNeighborComparison(rules, agents), new(big.Int)
+	hadRemovedAgents := snapshot.originWakeTest.GetHasRemovedAgents()
 	for index, agent := range slices.Backward(agents) { // The highest bit allocates the whole set.
 		if !canWake(agent) {
 			continue
 		}
 		change := compareNeighbors(world.AgentIndex(index))
 		wasWoken, wakes := !agent.Idle.IsDeclared(), change.addedCount+change.changedCount > 0
+		isCertain := change.changedCount > 0 || change.unknownCount > 0 && !hadRemovedAgents
 		// A substitute has the cause of each earlier wake. For every other agent, it has a subset of the true baseline.
 		if baseline.isSubstitute && (wasWoken && change.removedCount+change.changedCount > 0 ||
-			!wasWoken && change.addedCount > 0 && change.changedCount == 0) {
+			!wasWoken && wakes && !isCertain) {
 			return nil, fmt.Errorf("whether idle agent %q wakes depends on run %q, which no longer has that step; "+
 				`restore that run, fork a later step, or wake the agent with the edit {"id":%[1]q}`,
 				agent.ID, baseline.runID)
@@ -126,11 +128,19 @@ func (snapshot *Snapshot) WakeAgents(rules world.Rules, agents world.SortedAgent
 			wokenAgents.SetBit(wokenAgents, index, 1)
 		}
 	}
-	return &pb.WakeTest{Run: baseline.runID, Digest: baseline.digest, WokenAgents: wokenAgents.Bytes()}, nil
+	isRemoved := func(id string) bool {
+		_, exists := agents.FindIndex(id)
+		return !exists
+	}
+	return &pb.WakeTest{
+		Run: baseline.runID, Digest: baseline.digest, WokenAgents: wokenAgents.Bytes(),
+		HasRemovedAgents: hadRemovedAgents || slices.ContainsFunc(baseline.ids, isRemoved),
+	}, nil
 }
 
 // neighborChange counts the neighbors that are new, that have another public value, and that are gone.
-type neighborChange struct{ addedCount, changedCount, removedCount int }
+// unknownCount counts the new ones that are nowhere in the baseline.
+type neighborChange struct{ addedCount, changedCount, removedCount, unknownCount int }
 
 // newNeighborComparison matches neighbors by id, since additions and removals shift the indexes.
 // The result takes only agents that the baseline has.
@@ -155,6 +165,9 @@ func (baseline *wakeBaseline) newNeighborComparison(
 		previous = previousGrid.FindNeighbors(previous, baselineIndexes[agent])
 		current = currentGrid.FindNeighbors(current, agent)
 		for _, neighbor := range current {
+			if baselineIndexes[neighbor] < 0 {
+				change.unknownCount++
+			}
 			if _, wasNeighbor := slices.BinarySearch(previous, baselineIndexes[neighbor]); !wasNeighbor {
 				change.addedCount++
 			} else if !isUnchanged[neighbor] {
