@@ -11,8 +11,26 @@ has repaired a wrong one, for which the receiver's old store is a source. The ro
 
 **Rejected.** A pass at the receiver would follow the last round, and the leader's log could move past the checkpoint meanwhile.
 
-**Still open.** Values of record store 3 and earlier, and missing keys, have no checksum. Only a scrub finds them.
+**Missing keys, and values of record store 3 and earlier,** have no checksum. So the sender also compares a digest of each page with every
+live replica, lagging ones included, as far as both must have the same keys.
 
-**Cost.** Each transfer begins with one read of the whole store, on one core of the sender. That time was not measured.
+| Difference | Result |
+| --- | --- |
+| The sender lacks a key of a run. | It copies the key, and counts as repaired from a peer. |
+| A value differs, and the receiver is a learner. | It is refused until a scrub has rebuilt the wrong replica, so no old replica is dropped. |
+| A value differs, and the receiver is a voter. | The quorum may need it, so it gets the copy, and keeps its previous store in `damaged/`. |
 
-**Test.** `TestRepair_CheckpointCopiesNoWrongValue`.
+**Wrong guess.** The first version refused every learner. But the remedy for replicas that differ without a majority is to empty one, which
+then never got a copy. A shard that lacks a live voter now gets one once the scrub has reported that conflict.
+
+**Rejected.** A check of the store against itself would find missing keys without a peer, but no wrong value.
+
+**Limits.** A replica that is down, or silent for 2 s, is not compared, nor for a voter one that takes over 20 ms a page.
+Metadata is compared only at equal log indexes.
+
+**Cost.** Each transfer begins with one read of the whole store, on one core of each live replica. COST A move of replicas that differ
+waits for the next scrub. Three optional fields of `ReadPage` and one of the manifest are new.
+
+**Tests.** `TestRepair_CheckpointCopiesNoWrongValue`, `TestRepair_CheckpointCopiesNoStoreThatLacksAKey`,
+`TestRepair_NewReplicaCopiesNoValueThatAnotherReplicaContradicts`, `TestRepair_VoterKeepsTheStoreThatADisputedCheckpointReplaces` and the
+fault case `divergent_copy`.

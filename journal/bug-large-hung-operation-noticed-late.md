@@ -6,6 +6,6 @@
 
 **Cause.** [The detection](hung-disks.md) gives large operations more time, so that a healthy disk does not look hung.
 
-**Still open.** A removal could be timed file by file, but one large sync cannot be divided. No fix was tried.
+**Fix.** A directory is removed and timed file by file. A sync cannot be divided, and still gets 1 s for each 8 MiB.
 
-**Test.** `TestTimedFS_ReportsAHungRemovalWithinSeconds` is expected to fail.
+**Test.** `TestTimedFS_ReportsAHungRemovalWithinSeconds`.

@@ -8,6 +8,7 @@ They got 503. Separately, a shard with a record that no replica could read never
 | Cause | Fix |
 | --- | --- |
 | The repair of a blob file discarded its batch at the first value that no replica had, and stopped. | It keeps every value that any replica supplies, and continues. |
+| If no replica could read a value, the repair asked for no later one of that run, so other damage in the file stayed. | An exponential search finds the next value that some replica can read (`TestRepair_ContinuesAfterAValueThatNoReplicaCanRead`). The rest of the run is skipped only after over 512 KiB of lost values. |
 | Nothing read a replaced store, so one failed request to it lost its records. | The stores in `damaged/state-N` are sources of each repair, if the log's history has their last entry. |
 
 A table is still repaired whole or not at all. So a damaged replica may have the only copy of a record, and keeps its files when it is removed.

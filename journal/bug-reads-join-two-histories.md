@@ -12,19 +12,24 @@
 | A fork read its origin's states, totals and messages in unrelated requests. | Its first and last read must have one history (`TestAForkRefusesMessagesOfAnotherHistoryThanItsStates`). |
 | `allow_unsaved` left the generation out of the header. | The header always has it. |
 | A backup compared only generations, but a shard can also save steps again after a reopening. | A reopening below the backup's last step fails it, unless the run was stopped and saved nothing. |
-| A shard without a leader was left out of the comparison. | No shard is omitted once the server has seen an inconsistency, or the coordinator has paused the run for one. |
+| A shard without a leader was left out of the comparison. | No shard is omitted. |
+| A shard that lost only steps which the coordinator had not seen saved them again in the same generation. | A reopening lists the shard's first unsaved step, and changes the history id of each selection that includes it. |
 
 A stream without any batch no longer counts as one of another history.
 
-**Still open.** Until the coordinator has compared the shards, which it never does for a canceled run, a server that has not seen the
-inconsistency serves the remaining shards' records (`TestMixedHistoriesStayUnreadableWhileAShardIsDown`). It cannot tell that case from
-a plain outage, in which those reads must work. Scans do not compare reopenings, so they miss a rollback of only steps that the coordinator had not seen.
-Comparing them would fail exports of the latest step at ordinary elections.
+**Failed attempts.** Omitting a shard until an inconsistency was known missed a shard that went down first, and every canceled run. The other
+disks are then the same as in a plain outage, so only a refusal in both cases is correct. Using a reopening's `min_step` would fail exports of
+the latest step at ordinary elections, because the coordinator's clocks lag. The shard's own lowest clock falls only in a rollback.
 
-**Cost.** An election in any shard can restart the backup of a running run, as a failover already did. A scan of unsaved steps cannot resume across a failover.
+**Limit.** The history id changes when shard 0 lists the reopening, one commit after the shard has begun to save again. An export that begins
+in between, at a step that was completed in between, reports a rewind after an ordinary election.
+
+**Cost.** An election in any shard can restart the backup of a running run, as a failover already did. A scan of unsaved steps cannot resume across an election.
+While no replica of one shard answers, the records of the other shards get 503 too. One replica without a quorum is enough.
 
 **Tests.** `TestScanFailsIfEveryShardChangesItsHistoryMeanwhile`, `TestAScanNamesTheLastGenerationThatMayHaveSavedItsRecords`,
 `TestScansOfTwoHistoriesHaveDifferentHistoryIDs`, `TestARefusedRecordStaysRefusedWhileTheOtherBranchIsDown` and
 `TestABackupFailsIfItsStepsMayHaveBeenSavedAgainOrTheModelChanged`. The backup's bug depends on timing, and did not show again on real processes before the fix.
 
-`TestTheHistoryIDChangesIfAReopenedShardSavesASelectedStepAgain` is expected to fail.
+`TestMixedHistoriesStayUnreadableWhileAShardIsDown`, `TestAPointReadNeedsOneReplicaOfEveryShard` and
+`TestTheHistoryIDChangesIfAReopenedShardSavesASelectedStepAgain` cover the last two rows. The last row was not reproduced on real processes.

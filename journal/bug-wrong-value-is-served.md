@@ -17,16 +17,22 @@ may have been upgraded at different log indexes.
 step in `BenchmarkIdleRun`, with `-agents 1000 -steps 200`. In three alternating runs on a heavily loaded machine, applying a record
 took 5.87, 5.15 and 4.60 µs of CPU before, and 6.07, 5.75 and 5.60 µs after.
 
-**What remains.** Only a comparison finds a missing index key, a changed value of an earlier format, or one that was replaced whole
-without a header or changed before it was applied. The [sender of a checkpoint](bug-checkpoint-copied-wrong-value.md) checks every value.
+**A damaged header** made a value look like one of an earlier format, so it was served with the header as a part of it. A value without a
+header must now be a record of its key's agent and step, a JSON body or a protobuf message.
 
-Two designs for the missing key were rejected without being built. A link from each index entry to the previous one misses the last entry
-of a mailbox, and costs a read for each applied message. Reading each inbox from two replicas makes every call wait for the slower one.
+**A missing key of the message index** leaves no trace in its store. Each read of messages therefore asks the other voters for their keys, and
+moves to another replica if the first to answer has one that the list lacks. It costs one more read on each voter, and 1 s if all of them are
+silent, in which case nothing is compared. A link from each index entry to the previous one was rejected, since it misses the last of a mailbox.
 
-**Tests.** `TestRepair_ReplacesAWrongValueThatNoReadReturns`, `TestReplicaServesNoWrongContentUnderValidChecksums` and
-`TestFormat3StoreOpensWholeAndEqualsAReplicaWithChecksums`.
+**What remains.** Only a comparison finds a changed value of an earlier format that is still well formed, or one that changed before it was
+applied. A checksum that is added now would not show an earlier change. The [sender of a checkpoint](bug-checkpoint-copied-wrong-value.md)
+makes that comparison.
 
-`TestReplicaWithoutAKeyOfTheMessageIndexOmitsNoMessage` and `TestRepair_CheckpointCopiesNoStoreThatLacksAKey` are expected to fail.
+**Tests.** `TestRepair_ReplacesAWrongValueThatNoReadReturns`, `TestReplicaServesNoWrongContentUnderValidChecksums`,
+`TestFormat3StoreOpensWholeAndEqualsAReplicaWithChecksums`, `TestDecodeValue_TakesNoDamagedHeaderForAValueOfAnEarlierFormat`,
+`TestAReadOmitsNoMessageThatASecondReplicaHas` and `TestReplicaWithoutAKeyOfTheMessageIndexOmitsNoMessage`.
+
+`TestDecodeValue_RefusesAChangedValueOfAnEarlierFormat` is expected to fail.
 
 **Measured on an idle machine.** `outstep bench examples/festival.yaml --steps 30 --time-scale 0` on 32 cores, alternating: 68348cc5 took 7.27, 6.99
 and 7.00 s. bfb524d8, which has this fix and many others, took 7.13, 7.29 and 7.25 s.

@@ -294,7 +294,7 @@ paths:
       responses:
         "200":
           description: Frames as in /records, with spans and deltas, and then an empty frame. Compressed if Accept-Encoding lists zstd
-          headers: {Outstep-History: {description: Changes when the run is rewound or a restore of its disks may have replaced selected steps. If some are unsaved it also changes at a failover. A value of 16 digits equals any that begins with them., schema: {type: string}}}
+          headers: {Outstep-History: {description: Changes when the run is rewound or a restore of its disks may have replaced selected steps. If some are unsaved it also changes at an election. A value of 16 digits equals any that begins with them., schema: {type: string}}}
           content: {application/octet-stream: {}}
         default: *error
   /v1/runs/{run}/map:

@@ -122,6 +122,7 @@ func runNode(ctx context.Context, config Config) error {
 			return rpc.NewScrubServiceClient(router.GetNodeConnection(nodeID))
 		},
 	})
+	host.HasConflict = scrubber.HasConflict
 
 	network := relay.Network{Router: router, LocalShards: shardService}
 	sessions := relay.New(nodeCtx, relay.Config{

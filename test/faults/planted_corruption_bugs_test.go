@@ -12,7 +12,7 @@ var corruptionBugs = []caseBug{
 			replaceCode("storage/replica", "checkpoint.go",
 				"g.machines.getCurrent().VerifyCheckpointFile", "func(string) error { return nil }"),
 			replaceCode("storage/replica", "checkpoint.go",
-				"g.checkContent(ctx, current, acceptsDamage)", "false, error(nil)"),
+				"g.checkContent(ctx, current, allowsMismatch)", "allowsMismatch && false, error(nil)"),
 			replaceCode("server/scrub", "pacing.go", "interval := minPassInterval", "interval := maxPassInterval")),
 		"bit_flip_then_new_followers", oneOnThree, "has copied the flipped bit",
 	},

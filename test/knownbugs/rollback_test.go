@@ -153,11 +153,7 @@ func TestMixedHistoriesStayUnreadableWhileAShardIsDown(t *testing.T) {
 				statusCode, _ := c.Servers[0].FetchPath(path)
 				return statusCode == http.StatusOK
 			})
-			if wasCompared {
-				require.False(t, isServed, "a record that was refused is served")
-			} else {
-				require.False(knownbug.ExpectFailure(t), isServed, "a record that will be refused is served")
-			}
+			require.False(t, isServed, "a record above the common step is served")
 		})
 	}
 }

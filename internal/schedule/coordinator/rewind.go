@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"fmt"
-	"strings"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
@@ -27,11 +26,6 @@ func (found *Inconsistency) FormatReason(entry *pb.Run) string {
 		remedy = fmt.Sprintf("`outstep rewind %s` returns every agent to step %d", entry.GetName(), found.CommonStep)
 	}
 	return fmt.Sprintf("%s: %s; %s", inconsistencyPrefix, found.Cause, remedy)
-}
-
-// HasRecordedInconsistency reports whether a coordinator has paused the run because its shards disagree.
-func HasRecordedInconsistency(entry *pb.Run) bool {
-	return strings.HasPrefix(entry.GetReason(), inconsistencyPrefix) || entry.GetReason() == pb.LostCompletionReason
 }
 
 // refuseHistory pauses a run without loading it. No call or recheck of it starts.

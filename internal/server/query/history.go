@@ -21,20 +21,15 @@ import (
 // therefore compares the shards' lineages itself, and is refused above the last step on which they agree.
 //
 // A replica that serves records must also supply its shard's lineage, since another may lag behind the branch. For the
-// other shards any replica may. Only a refusal needs the quorums.
+// other shards any replica may, but one must: nothing else shows that an unreachable shard is on another branch. Only a
+// refusal needs the quorums.
 
-const (
-	maxCachedHistories = 1024
-	// leaderlessTimeout is the time to ask five replicas. After it, a comparison omits a shard without a leader.
-	leaderlessTimeout = 5 * fallbackDelay
-)
+const maxCachedHistories = 1024
 
 // checkedHistory is the latest comparison of a run's shards.
 type checkedHistory struct {
-	// If isInconsistent, the other fields are unset, and no comparison may omit a shard.
-	isInconsistent bool
-	conditions     historyConditions
-	// openings has an entry for each shard that answered.
+	conditions historyConditions
+	// openings has an entry for each shard.
 	openings map[int]pb.Opening
 }
 
@@ -95,24 +90,19 @@ func (cluster *Cluster) getHistoryConditions(run *pb.Run) historyConditions {
 	return historyConditions{cluster.GetRouting(), run.GetState(), run.GetReason()}
 }
 
-// compareReplicas returns the opening of one replica of each shard that still has one. It returns nil if their lineages
-// disagree, which may only mean that a replica lags.
+// compareReplicas returns the opening of one replica of each shard. It returns nil if their lineages disagree, which
+// may only mean that a replica lags.
 func (cluster *Cluster) compareReplicas(
 	ctx context.Context, run *pb.Run, sources recordSources,
 ) (map[int]pb.Opening, error) {
 	checked := checkedHistory{conditions: cluster.getHistoryConditions(run), openings: map[int]pb.Opening{}}
-	previous, _ := cluster.histories.Get(world.RunUID(run.GetUid()))
-	mayOmitShard := !previous.isInconsistent && !coordinator.HasRecordedInconsistency(run)
 	shards := map[int]*pb.Progress{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range cluster.GetShardCount() {
 		group.Go(func() error {
 			progress, err := cluster.readStaleLineage(ctx, shard, run, sources[shard])
-			switch code := status.Code(err); {
-			case code == codes.Unavailable && !cluster.hasLeader(shard) && mayOmitShard:
-				return nil
-			case code != codes.OK && code != codes.NotFound:
+			if err != nil && status.Code(err) != codes.NotFound {
 				return err
 			}
 			mutex.Lock()
@@ -146,11 +136,6 @@ func (cluster *Cluster) readStaleLineage(
 		}
 		return progress, nil
 	}
-	if !cluster.hasLeader(shard) {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, leaderlessTimeout)
-		defer cancel()
-	}
 	return readShard(ctx, cluster, shard, 0, func(ctx context.Context, reader shardReader) (*pb.Progress, error) {
 		return reader.GetProgress(ctx, request)
 	})
@@ -182,13 +167,8 @@ func (cluster *Cluster) readHistory(
 	shards, inconsistency, err := CompareLineages(run.GetSpec(), func() ([]*pb.Progress, error) {
 		return cluster.readAllShards(ctx, run, progressOptions{includesLineage: true})
 	})
-	uid := world.RunUID(run.GetUid())
-	switch previous, _ := cluster.histories.Peek(uid); {
-	case inconsistency != nil:
-		cluster.histories.Add(uid, checkedHistory{isInconsistent: true})
-	case previous.isInconsistent && err != nil: // Only a complete comparison ends the refusals.
-	case previous.isInconsistent || err != nil:
-		cluster.histories.Remove(uid)
+	if inconsistency != nil || err != nil {
+		cluster.histories.Remove(world.RunUID(run.GetUid()))
 	}
 	return shards, inconsistency, err
 }

@@ -87,7 +87,7 @@ func TestAPointReadNoticesTheRestoreOfAnotherShard(t *testing.T) {
 	})
 }
 
-func TestAPointReadComparesOnlyTheOtherShardsWhileOneIsLost(t *testing.T) {
+func TestAPointReadNeedsOneReplicaOfEveryShard(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
 		f.setLeader(2, 0)
 		for _, node := range []*fakeshards.Node{&f.local, &f.follower, &f.leader} {
@@ -98,7 +98,11 @@ func TestAPointReadComparesOnlyTheOtherShardsWhileOneIsLost(t *testing.T) {
 				return nil
 			}
 		}
-		f.requireRead(t, testClock, 0, codes.OK, leaderlessTimeout)
+		f.requireRead(t, testClock, 0, codes.Unavailable, unavailableTimeout)
+
+		f.readers.Store(uint64(2), &fakeshards.Node{State: &f.state})
+		f.requireRead(t, testClock, 0, codes.OK, 0)
+		f.readers.Store(uint64(2), &f.follower)
 		f.requireRead(t, testClock, 0, codes.OK, 0)
 
 		f.state.Generations[1].Store(9)

@@ -91,6 +91,11 @@ func (scrubber *Scrubber) Run(ctx context.Context) {
 	}
 }
 
+// HasConflict reports whether the cluster's status says that the replicas of shard differ, and that none is rebuilt.
+func (scrubber *Scrubber) HasConflict(shard int) bool {
+	return scrubber.states.copyTask(comparisons, int32(shard)).GetConflict() != ""
+}
+
 // stepFunc advances task.Current. cost is the time that all servers together have spent, or 0 if nothing was done.
 type stepFunc func(ctx context.Context, shard int32, task *pb.ScrubTask) (cost time.Duration, isComplete bool)
 

@@ -61,7 +61,8 @@ func (l *Log) loadSegments() error {
 	slices.Sort(names)
 	frames := map[*segment][]frame{}
 	maxSerial := l.end.serial + 1
-	var file []byte
+	var file, lastFrame []byte
+	var lastFirstSerial uint64
 	var readErr error
 	for _, name := range names {
 		if !strings.HasSuffix(name, segmentSuffix) {
@@ -78,6 +79,10 @@ func (l *Log) loadSegments() error {
 		frames[segment], err = decodeFrames(file, segment)
 		if err != nil {
 			return err
+		}
+		if decoded := frames[segment]; len(decoded) > 0 && decoded[0].serial >= lastFirstSerial {
+			lastFirstSerial = decoded[0].serial
+			lastFrame = append(lastFrame[:0], file[decoded[len(decoded)-1].offset:segment.size]...)
 		}
 		l.observeFrames(frames[segment])
 		maxSerial = max(maxSerial, findMaxSerial(file, int(segment.size)))
@@ -114,7 +119,7 @@ func (l *Log) loadSegments() error {
 		return err
 	}
 	last := l.segments[len(l.segments)-1]
-	return errors.Join(l.rewriteLastFrame(last, frames[last]), datadir.SyncDirectory(l.fs, l.directory))
+	return errors.Join(l.rewriteLastFrame(last, lastFrame), datadir.SyncDirectory(l.fs, l.directory))
 }
 
 // rewriteLastFrame makes the loaded log durable. The previous process may have died before
@@ -122,16 +127,14 @@ func (l *Log) loadSegments() error {
 // the pages clean: they remain readable, and only a new write gets them to the disk. Every
 // earlier frame is durable, since a frame is begun only after a successful write and sync,
 // in Save or here, of the one before.
-func (l *Log) rewriteLastFrame(segment *segment, frames []frame) error {
-	if len(frames) == 0 {
+//
+// encoded has the verified bytes. A second read could be faulty, and would overwrite an intact frame.
+func (l *Log) rewriteLastFrame(segment *segment, encoded []byte) error {
+	if len(encoded) == 0 {
 		return nil
 	}
-	offset := frames[len(frames)-1].offset
-	buffer := make([]byte, segment.size-offset)
-	if err := l.readSegment(segment, buffer, offset); err != nil {
-		return err
-	}
-	return datadir.WrapIOError("rewriting "+segment.path, writeDurably(l.activeFile, buffer, offset))
+	offset := segment.size - int64(len(encoded))
+	return datadir.WrapIOError("rewriting "+segment.path, writeDurably(l.activeFile, encoded, offset))
 }
 
 func (l *Log) observeFrames(frames []frame) {

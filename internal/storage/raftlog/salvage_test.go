@@ -188,3 +188,30 @@ func TestOpen_KeepsTheEntriesAroundAnUnreadableSectorAndRetiresTheRaftID(t *test
 	}
 	require.Greater(t, keptCount, 1000)
 }
+
+// faultyReadFS flips a bit in each read that does not begin at the start of its file.
+type faultyReadFS struct{ vfs.FS }
+
+type faultyReadFile struct{ vfs.File }
+
+func (fs faultyReadFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	return faultyReadFile{file}, err
+}
+
+func (file faultyReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := file.File.ReadAt(buffer, offset)
+	if count > 0 && offset > 0 {
+		buffer[count-1] ^= 1
+	}
+	return count, err
+}
+
+func TestOpen_WritesNoFaultyReadOverTheLastFrame(t *testing.T) {
+	disk := vfs.NewMem()
+	saveAsMember(t, openLog(t, disk), 7, 2)
+	openLog(t, faultyReadFS{disk})
+	state := openLog(t, disk).GetState()
+	require.EqualValues(t, 2, state.LastIndex)
+	require.EqualValues(t, 7, state.RaftId)
+}

@@ -190,10 +190,11 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 	current := g.machines.current.Load()
 	damage, isDisputed := current.state.GetDamage(), false
 	if damage == nil {
-		if isDisputed, err = g.checkContent(ctx, current, acceptsDamage); err != nil {
+		allowsMismatch := acceptsDamage || g.isReplacingVoterInConflict()
+		if isDisputed, err = g.checkContent(ctx, current, allowsMismatch); err != nil {
 			return err
 		}
-		defer current.contentCheck.extendLifetime()
+		defer current.contentCheck.finishTransfer()
 	} else if !acceptsDamage || !g.isUnrepairable(ctx, current) {
 		return damage
 	}

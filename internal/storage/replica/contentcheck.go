@@ -13,6 +13,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 )
@@ -23,6 +24,8 @@ const (
 	contentCheckLifetime = 10 * time.Second
 	// comparedPageTimeout is the most that a silent peer adds to a request for a checkpoint.
 	comparedPageTimeout = 2 * time.Second
+	// maxUrgentPageDuration is the mean duration of a page above which a peer no longer delays an urgent copy.
+	maxUrgentPageDuration = 20 * time.Millisecond
 )
 
 // contentCheck compares all of a state machine with the live replicas before it is copied. The checksums of its files
@@ -33,18 +36,32 @@ type contentCheck struct {
 	cursor []byte
 	// mismatch is the first one below cursor, or nil.
 	mismatch *statemachine.MismatchError
-	usedAt   time.Time
+	// transferCount keeps the result valid for a round that begins before the previous one has ended here.
+	transferCount int
+	usedAt        time.Time
+}
+
+// isReplacingVoterInConflict reports whether the shard lacks a voter, and the operator has been told that its replicas
+// differ. Emptying the distrusted server is the remedy for that, so it must get a copy.
+func (g *Group[M]) isReplacingVoterInConflict() (isReplacing bool) {
+	if g.host.HasConflict != nil && g.host.HasConflict(g.shard) {
+		replicaCount := int(g.host.getState().Report.GetMap().GetReplicaCount())
+		g.callCore(func(core *consensus.Core) { isReplacing = core.CountLiveVoters() < replicaCount })
+	}
+	return isReplacing
 }
 
 // checkContent completes the contentCheck of source. Nothing tells which of two different values is correct, so a
-// mismatch is an error unless the copy is for a voter, without which the shard may have no quorum.
-func (g *Group[M]) checkContent(ctx context.Context, source *machine[M], isForVoter bool) (isDisputed bool, _ error) {
+// mismatch is an error unless allowsMismatch. finishTransfer must follow a success.
+func (g *Group[M]) checkContent(
+	ctx context.Context, source *machine[M], allowsMismatch bool,
+) (isDisputed bool, _ error) {
 	check := &source.contentCheck
 	check.mutex.Lock()
 	defer check.mutex.Unlock()
-	if time.Since(check.usedAt) > contentCheckLifetime {
+	if check.transferCount == 0 && time.Since(check.usedAt) > contentCheckLifetime {
 		check.cursor, check.mismatch = nil, nil
-	} else if check.mismatch != nil && !isForVoter {
+	} else if check.mismatch != nil && !allowsMismatch {
 		check.cursor, check.mismatch = check.mismatch.Start, nil
 	}
 	comparison := &statemachine.Comparison{Cursor: check.cursor, BeforeRestore: func(keyCount int) error {
@@ -53,43 +70,46 @@ func (g *Group[M]) checkContent(ctx context.Context, source *machine[M], isForVo
 	}}
 	clients, _ := g.listRepairSources()
 	for _, client := range clients {
-		comparison.Peers = append(comparison.Peers, newComparedPeer(ctx, client))
+		comparison.Peers = append(comparison.Peers, newComparedPeer(ctx, client, allowsMismatch))
 	}
 	for {
 		err := source.state.CompareContent(ctx, comparison)
 		check.cursor, check.usedAt = comparison.Cursor, time.Now()
 		if mismatch, isMismatch := errors.AsType[statemachine.MismatchError](err); isMismatch {
 			check.mismatch = cmp.Or(check.mismatch, &mismatch)
-			if isForVoter {
+			if allowsMismatch {
 				continue
 			}
 		}
 		if err != nil {
 			return false, fmt.Errorf("verify the content of a checkpoint: %w", err)
 		}
+		check.transferCount++
 		return check.mismatch != nil, nil
 	}
 }
 
-// newComparedPeer returns a reader that fails at once after its first timeout.
-func newComparedPeer(ctx context.Context, client rpc.ReplicationServiceClient) statemachine.PageReader {
-	var timeoutErr error
+// newComparedPeer returns a reader that fails at once after its first timeout, or if isUrgent and it has been slow.
+func newComparedPeer(ctx context.Context, client rpc.ReplicationServiceClient, isUrgent bool) statemachine.PageReader {
+	var excessDuration time.Duration
+	hasTimedOut := false
 	return func(request *pb.PageRequest) (*pb.Page, error) {
-		if timeoutErr != nil {
-			return nil, timeoutErr
+		if hasTimedOut || isUrgent && excessDuration > comparedPageTimeout {
+			return nil, context.DeadlineExceeded
 		}
 		ctx, cancel := context.WithTimeout(ctx, comparedPageTimeout)
 		defer cancel()
+		startTime := time.Now()
 		page, err := client.ReadPage(ctx, request)
-		if status.Code(err) == codes.DeadlineExceeded {
-			timeoutErr = err
-		}
+		excessDuration += time.Since(startTime) - maxUrgentPageDuration
+		hasTimedOut = status.Code(err) == codes.DeadlineExceeded
 		return page, err
 	}
 }
 
-func (check *contentCheck) extendLifetime() {
+func (check *contentCheck) finishTransfer() {
 	check.mutex.Lock()
 	defer check.mutex.Unlock()
+	check.transferCount--
 	check.usedAt = time.Now()
 }

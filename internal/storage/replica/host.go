@@ -125,6 +125,8 @@ type Host[M statemachine.StateMachine] struct {
 	diskMonitor     diskMonitor
 
 	foundDamageCount, repairedDamageCount atomic.Uint64
+	// HasConflict, if set before Run, reports whether a scrub has found replicas of shard to differ without a majority.
+	HasConflict func(shard int) bool
 
 	// failure ends with the first fatal error as its cause.
 	failure context.Context

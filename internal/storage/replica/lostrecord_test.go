@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -186,4 +187,17 @@ func TestRepair_NewReplicaCopiesNoValueThatAnotherReplicaContradicts(t *testing.
 	require.False(t, c.isReadable(3, 0, 0), "node 3 has copied one of two different replicas")
 	c.hosts[1].GetHandle(0).ReplaceStateMachine(errors.New("it differs"))
 	c.requireIntact()
+}
+
+func TestRepair_RoundsOfATransferShareOneComparison(t *testing.T) {
+	t.Parallel()
+	group := startStoreCluster(t, consensus.Limits{}).hosts[1].GetGroup(0)
+	source := group.machines.current.Load()
+	ctx, cancel := context.WithCancel(t.Context())
+	_, err := group.checkContent(ctx, source, false)
+	cancel() // Another comparison would fail.
+	require.NoError(t, err)
+	source.contentCheck.usedAt = time.Time{}
+	_, err = group.checkContent(ctx, source, false)
+	require.NoError(t, err)
 }

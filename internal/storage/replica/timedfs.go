@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"os"
 	"sync/atomic"
 	"time"
@@ -8,13 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// These keep large operations on a healthy disk from looking like a hang.
-const (
-	// minDiskBytesPerSecond is low, because the files of a checkpoint are synced concurrently.
-	minDiskBytesPerSecond = 8 << 20
-	// removeAllAllowance covers the thousands of files of a replica.
-	removeAllAllowance = time.Minute
-)
+// minDiskBytesPerSecond keeps large operations on a healthy disk from looking like a hang. It is low, because the files
+// of a checkpoint are synced concurrently.
+const minDiskBytesPerSecond = 8 << 20
 
 // timedFS reports each operation that can wait for the disk to monitor. All files of a server are reached through it.
 type timedFS struct {
@@ -73,8 +70,15 @@ func (fs timedFS) Remove(path string) error {
 	return fs.FS.Remove(path)
 }
 
+// RemoveAll times each of a replica's thousands of files by itself. Remove follows no symbolic link.
 func (fs timedFS) RemoveAll(path string) error {
-	defer fs.monitor.finishOperation(fs.monitor.startOperation(removeAllAllowance))
+	if isNotEmpty := errors.Is(fs.Remove(path), os.ErrExist); isNotEmpty {
+		names, _ := fs.List(path) // The last call reports whatever remains.
+		for _, name := range names {
+			_ = fs.RemoveAll(fs.PathJoin(path, name))
+		}
+	}
+	defer fs.monitor.finishOperation(fs.monitor.startOperation(0))
 	return fs.FS.RemoveAll(path)
 }
 

@@ -7,8 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestTimedFS_ReportsAHungRemovalWithinSeconds(t *testing.T) {
@@ -18,5 +16,5 @@ func TestTimedFS_ReportsAHungRemovalWithinSeconds(t *testing.T) {
 		return nil
 	}))
 	require.NoError(t, timedFS{hungFS, &monitor}.RemoveAll("empty"))
-	require.NotZero(knownbug.ExpectFailure(t), monitor.getDelays())
+	require.NotZero(t, monitor.getDelays())
 }

@@ -65,7 +65,9 @@ func (c contentComparer) comparePage(section section) error {
 	var mismatch error
 	ownDigest := computePageDigest(own)
 	for index, read := range c.Peers {
-		if other := digests[index]; other == nil || other.Digest == ownDigest && bytes.Equal(other.End, own.End) {
+		other := digests[index]
+		if other == nil || section.run != nil && other.GetRun() == nil ||
+			other.GetDigest() == ownDigest && bytes.Equal(other.GetEnd(), own.GetEnd()) {
 			continue
 		}
 		missing, hasOtherValue := c.findDifferences(section, own, read)

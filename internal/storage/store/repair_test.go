@@ -328,6 +328,25 @@ func TestRepair_KeepsTheDamagedFileAndServesTheRestUntilAPeerAnswers(t *testing.
 	require.Equal(t, damaged, kept)
 }
 
+func TestRepair_ContinuesAfterAValueThatNoReplicaCanRead(t *testing.T) {
+	openDamaged := func(percents ...int64) *Store {
+		store := openStore(t, makeStrictConfig(t))
+		applyCommands(t, store, makeCreate(1, 10, 0, 199), makeSave(1, makeIncompressibleSteps(1, 10, 0, 199, 300)...))
+		require.NoError(t, errors.Join(compactAll(store), store.Close()))
+		path := listFiles(t, store.config, blobSuffix)[0]
+		for _, percent := range percents {
+			flipBit(t, store.config.FS, path, getSize(store.config, path)*percent/100)
+		}
+		store = openStore(t, store.config)
+		require.ErrorIs(t, verifyStore(store), datadir.ErrCorrupt)
+		return store
+	}
+	store, peer := openDamaged(20, 80), openDamaged(20)
+	require.ErrorContains(t, store.Repair(t.Context(), listPeers(peer)), "no reachable replica can supply")
+	_, err := scanRecords(store, 1, 100, 199)
+	require.NoError(t, err)
+}
+
 func TestRepair_UsesNoRecordOfAnotherHistory(t *testing.T) {
 	config, peer := openReplicas(t)
 	flipBit(t, config.FS, listFiles(t, config, blobSuffix)[0], 50_000)

@@ -4,9 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/statemachine"
 )
 
 const (
@@ -94,6 +99,7 @@ func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (
 	}
 	// unread covers the batch's values from the first one that the store cannot read.
 	var unread pebble.KeyRange
+	unreadBytes := 0
 	err = useIterator(s.database, keys, func(iterator *pebble.Iterator) error {
 		size, keyCount := 0, 0
 		for iterator.First(); iterator.Valid(); iterator.Next() {
@@ -120,6 +126,7 @@ func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (
 			}
 			if isInFile && unread.Start != nil {
 				unread.End, unreadKeys[string(key)] = makeNextKey(key), true
+				unreadBytes += value.Len()
 			}
 		}
 		return nil
@@ -132,9 +139,11 @@ func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (
 		if err := s.visitReadableKeys(lost.section, unreadKeys, addKey); err != nil {
 			return nil, err
 		}
-		if next != nil && len(unreadKeys) == unreadCount { // A replica that lacks these steps lacks the later ones.
-			runLimit := makeRunLimit(lost.section.Start[0], lost.section.run.uid)
-			if next = slices.MaxFunc([][]byte{next, runLimit}, bytes.Compare); bytes.Compare(next, keys.End) >= 0 {
+		runLimit := makeRunLimit(lost.section.Start[0], lost.section.run.uid)
+		// After a loss of many blocks, the replicas probably lack the later steps too.
+		isLongLoss := next != nil && len(unreadKeys) == unreadCount && unreadBytes > pageBytes/2
+		if isLongLoss || bytes.Compare(runLimit, unread.End) < 0 {
+			if next = runLimit; bytes.Compare(next, keys.End) >= 0 {
 				next = nil
 			}
 		}
@@ -144,21 +153,52 @@ func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (
 	return next, cmp.Or(batch.Commit(pebble.NoSync), err)
 }
 
-// visitReadableKeys visits those of keys that begin any replica's part of section, even if that replica lacks others.
-func (s *salvager) visitReadableKeys(section section, keys map[string]bool, visit func(key, value []byte) error) error {
-	for _, read := range s.sources[1:] {
-		page, err := read(s.makePageRequest(section))
-		if err != nil || page.GetRun() == nil || page.GetRun().GetRewindGeneration() != section.run.rewindGeneration {
+// visitReadableKeys visits those of keys within section that any replica can read, and visit must delete them. A failed
+// read is slow, so the end of each series of lost keys is found by an exponential search.
+func (s *salvager) visitReadableKeys(
+	section section, keys map[string]bool, visit func(key, value []byte) error,
+) (err error) {
+	sorted := slices.DeleteFunc(slices.Sorted(maps.Keys(keys)), func(key string) bool {
+		return key < string(section.Start) || key >= string(section.End)
+	})
+	isReadable := func(index int) bool {
+		request := s.makePageRequest(section)
+		request.Start, request.AllowsStale = []byte(sorted[index]), true
+		for _, read := range s.sources {
+			if keys[sorted[index]] && s.ctx.Err() == nil {
+				err = errors.Join(err, visitPageKeys(read, request, section.run, keys, visit))
+			}
+		}
+		return !keys[sorted[index]]
+	}
+	for index := 0; index < len(sorted) && err == nil; index++ {
+		if isReadable(index) {
 			continue
 		}
+		stride := 1
+		for ; index+stride < len(sorted) && !isReadable(index+stride); stride *= 2 {
+			index += stride
+		}
+		first := index + 1
+		index += sort.Search(min(index+stride, len(sorted))-first, func(offset int) bool {
+			return isReadable(first + offset)
+		})
+	}
+	return err
+}
+
+// visitPageKeys ignores a replica that fails, or has another history of run.
+func visitPageKeys(
+	read statemachine.PageReader, request *pb.PageRequest, run *run, keys map[string]bool,
+	visit func(key, value []byte) error,
+) (err error) {
+	page, readErr := read(request)
+	if readErr == nil && page.GetRun() != nil && page.GetRun().GetRewindGeneration() == run.rewindGeneration {
 		for index, key := range page.GetKeys() {
 			if keys[string(key)] {
 				err = errors.Join(err, visit(key, page.GetValues()[index]))
 			}
 		}
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
 )
 
 func TestDecodeValue_NeverReturnsAnotherPayloadAfterABitFlip(t *testing.T) {
@@ -42,6 +43,15 @@ func TestDecodeValue_TakesNoDamagedHeaderForAValueOfAnEarlierFormat(t *testing.T
 			require.ErrorIs(t, err, datadir.ErrCorrupt, "key %x, header %x", key, damage)
 		}
 	}
+}
+
+func TestDecodeValue_RefusesAChangedValueOfAnEarlierFormat(t *testing.T) {
+	store, step := openWithMessages(t), world.AgentStep{Step: 1}
+	key := appendRecordKey(nil, prefixRecord, 1, step)
+	value := readStoredValue(t, store, key)[valueHeaderBytes:]
+	value[len(value)/2] ^= 1
+	_, err := decodeValue(key, value)
+	require.Error(knownbug.ExpectFailure(t), err)
 }
 
 // readStoredValue returns a value with its checksum.
