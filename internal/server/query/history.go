@@ -70,18 +70,23 @@ func (cluster *Cluster) checkReadHistory(
 	return err
 }
 
-// startCachedComparison sends the latest valid result of compareReplicas, or nil after an error. All records that
-// replicas serve under those openings belong to one history.
-func (cluster *Cluster) startCachedComparison(ctx context.Context, run *pb.Run) <-chan map[int]pb.Opening {
-	result := make(chan map[int]pb.Opening, 1)
+type comparisonResult struct {
+	openings map[int]pb.Opening
+	err      error
+}
+
+// startCachedComparison sends the latest valid result of compareReplicas. All records that replicas
+// serve under those openings belong to one history.
+func (cluster *Cluster) startCachedComparison(ctx context.Context, run *pb.Run) <-chan comparisonResult {
+	result := make(chan comparisonResult, 1)
 	checked, _ := cluster.histories.Get(world.RunUID(run.GetUid()))
 	if checked.conditions == cluster.getHistoryConditions(run) {
-		result <- checked.openings
+		result <- comparisonResult{openings: checked.openings}
 		return result
 	}
 	go func() {
-		openings, _ := cluster.compareReplicas(ctx, run, nil)
-		result <- openings
+		openings, err := cluster.compareReplicas(ctx, run, nil)
+		result <- comparisonResult{openings, err}
 	}()
 	return result
 }

@@ -54,7 +54,11 @@ func (cluster *Cluster) readRecord(
 		return nil, err
 	}
 	opening := pb.Opening{Generation: batch.GetGeneration(), ReopeningNumber: batch.GetReopeningNumber()}
-	checked, isChecked := (<-checkedOpenings)[shard]
+	comparison := <-checkedOpenings
+	if wait == 0 && status.Code(comparison.err) == codes.Unavailable { // A second attempt would double the timeout.
+		return nil, comparison.err
+	}
+	checked, isChecked := comparison.openings[shard]
 	if !isChecked || checked != opening {
 		if err := cluster.checkReadHistory(ctx, run, key.Step, recordSources{shard: batch.source}); err != nil {
 			return nil, err
