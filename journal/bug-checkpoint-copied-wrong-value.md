@@ -28,7 +28,7 @@ then never got a copy. A shard that lacks a live voter now gets one once the scr
 **Limits.** A replica that is down, or silent for 2 s, is not compared, nor for a voter one that takes over 20 ms a page.
 Metadata is compared only at equal log indexes.
 
-**Cost.** Each transfer begins with one read of the whole store, on one core of each live replica. COST A move of replicas that differ
+**Cost.** Each transfer begins with one read of the whole store, on one core of each live replica. A move of replicas that differ
 waits for the next scrub. Three optional fields of `ReadPage` and one of the manifest are new.
 
 **Tests.** `TestRepair_CheckpointCopiesNoWrongValue`, `TestRepair_CheckpointCopiesNoStoreThatLacksAKey`,
