@@ -6,12 +6,14 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/inactivity"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
@@ -25,14 +27,10 @@ const (
 )
 
 // callLookupService repeats call until a server answers or ctx ends. Each attempt asks the leader of another shard.
-func (task *task) callLookupService(
-	ctx context.Context, call func(context.Context, rpc.LookupServiceClient) error,
-) error {
+func (task *task) callLookupService(ctx context.Context, call func(grpc.ClientConnInterface) error) error {
 	router, backoff := task.session.worker.router, routing.NewRequestBackoff()
 	for shard := task.Shard; ; shard = (shard + 1) % task.session.link.ShardCount {
-		attemptCtx, cancel := context.WithTimeout(ctx, fetchTimeout)
-		err := call(attemptCtx, rpc.NewLookupServiceClient(router.GetLeaderConnection(shard)))
-		cancel()
+		err := call(router.GetLeaderConnection(shard))
 		switch status.Code(err) {
 		case codes.OK, codes.NotFound, codes.FailedPrecondition, codes.InvalidArgument:
 			return err
@@ -44,12 +42,13 @@ func (task *task) callLookupService(
 	}
 }
 
-// fetchInbox reads the inbox that the task omits.
+// fetchInbox reads the inbox that the task omits. fetchTimeout covers only the wait for a response, since a full inbox
+// takes longer on a slow link. A socket that stops delivering it is closed by its own timeout.
 func (task *task) fetchInbox(ctx context.Context, request *request) error {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, timer, cancel := inactivity.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	err := task.callLookupService(ctx, func(ctx context.Context, client rpc.LookupServiceClient) error {
-		list, err := client.MergeMessages(ctx, &pb.ReadMessagesRequest{
+	err := task.callLookupService(ctx, func(connection grpc.ClientConnInterface) error {
+		list, err := mergeMessages(ctx, connection, timer, &pb.ReadMessagesRequest{
 			Run: &pb.ShardRun{RunUid: uint64(task.Run)}, Generation: task.Generation,
 			Cursors:  []*pb.MailboxKey{pb.NewMailboxKey(task.Agent, *task.input.InboxCursor)},
 			LastStep: int32(task.Step) - task.settings.GetSpec().GetLookahead(),
@@ -61,6 +60,30 @@ func (task *task) fetchInbox(ctx context.Context, request *request) error {
 		return fmt.Errorf("cannot read the inbox: %w", err)
 	}
 	return nil
+}
+
+// mergeMessages suspends timer while the response arrives. It makes the unary call as a stream to see that begin.
+func mergeMessages(
+	ctx context.Context, connection grpc.ClientConnInterface, timer *inactivity.Timer, request *pb.ReadMessagesRequest,
+) (*pb.MessageList, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{}, rpc.LookupService_MergeMessages_FullMethodName)
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.SendMsg(request); err != nil {
+		return nil, err
+	}
+	if header, _ := stream.Header(); header != nil { // RecvMsg returns any error.
+		timer.Stop()
+		defer timer.Reset()
+	}
+	list := &pb.MessageList{}
+	if err := stream.RecvMsg(list); err != nil {
+		return nil, err
+	}
+	return list, nil
 }
 
 // idCache resolves the ids that the responses of one run name. One request is in flight, and the ids that are
@@ -168,7 +191,10 @@ func (task *task) resolveBatch(batch *idBatch) {
 		cache.nextBatch = nil
 	}
 	cache.mutex.Unlock()
-	findAgents := func(ctx context.Context, client rpc.LookupServiceClient) error {
+	findAgents := func(connection grpc.ClientConnInterface) error {
+		ctx, cancel := context.WithTimeout(task.session.worker.ctx, fetchTimeout)
+		defer cancel()
+		client := rpc.NewLookupServiceClient(connection)
 		response, err := client.FindAgents(ctx, &pb.FindAgentsRequest{RunUid: uint64(task.Run), Ids: batch.ids})
 		batch.agents = response.GetAgents()
 		if err == nil && len(batch.agents) != len(batch.ids) {

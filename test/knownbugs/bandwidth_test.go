@@ -34,6 +34,25 @@ func TestInputThatTakesSecondsToArriveEndsNoSession(t *testing.T) {
 	require.NotContains(t, worker.ReadLog(), "session ended")
 }
 
+func TestInboxThatTakesLongerThanTheFetchTimeoutArrives(t *testing.T) {
+	longtest.SkipIfShort(t)
+	const agentCount, bodyBytes, transferSeconds = 1000, 4000, 14
+	var hasInbox atomic.Bool
+	c, model := startCluster(t), startModel(t, func(call *modelCall) any {
+		if call.Step == 1 {
+			return object{"send": []object{{"to": "a0", "body": generateText(bodyBytes)}}}
+		}
+		if len(call.body) > agentCount*bodyBytes {
+			hasInbox.Store(true)
+		}
+		return object{}
+	})
+	c.Workers[0].LimitDownloads(agentCount * bodyBytes / transferSeconds)
+	scenario := buildScenario(buildAgents(agentCount, nil), 2, model.buildHTTPSettings(nil))
+	c.submitRun("town", scenario.mergeKeys(object{"lookahead": 1}))
+	c.WaitUntil("the model has received the inbox", hasInbox.Load)
+}
+
 // startBufferingProxy reads all that target sends at once, and forwards one such read in each interval.
 func startBufferingProxy(t *testing.T, target string, interval *atomic.Int64) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
