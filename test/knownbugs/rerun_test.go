@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 func TestRerunReportsNoDifferenceBeforeAModelChange(t *testing.T) {
@@ -61,4 +63,19 @@ func TestRerunKeepsCallsPerEndpoint(t *testing.T) {
 	isRerun.Store(true)
 	c.runCommand("verify", "town", "--rerun")
 	require.False(t, isExceeded.Load(), "the rerun exceeded calls_per_endpoint=%d", limit)
+}
+
+func TestRerunFollowsAChainThatAResumeHasExtended(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c := startCluster(t)
+	var invalidCount atomic.Int64
+	model := startModel(t, func(call *modelCall) any {
+		if invalidCount.Add(-1) >= 0 {
+			return buildCompletion("no object")
+		}
+		return respondSilently(call)
+	})
+	c.completeRun("town", buildScenario(buildAgents(1, nil), 2, model.buildOpenAISettings(nil)))
+	invalidCount.Store(6)
+	c.runCommand("verify", "town", "--rerun")
 }

@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"math"
 	mathrand "math/rand/v2"
+	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/semaphore"
@@ -21,8 +23,14 @@ import (
 	"outstep/internal/world"
 )
 
-// MaxAttemptCount bounds the attempts at one step.
-const MaxAttemptCount = 6
+const (
+	// MaxAttemptCount bounds the attempts at one step, apart from the invalid replies of an OpenAI model.
+	MaxAttemptCount = 6
+	// Each of those changes the next request, and each resume of a run allows five more. So a saved reply may end a
+	// longer chain, which is followed for maxChainedAttemptCount attempts.
+	maxChainedAttemptCount = 20
+	maxRetryInterval       = 3 * time.Second
+)
 
 // Caller is safe for concurrent use.
 type Caller struct {
@@ -76,6 +84,8 @@ func (rerun *Caller) CallModel(
 ) (lockstep.Result, error) {
 	step := world.AgentStep{Agent: agent, Step: request.Step}
 	attempt, keyVariant := model.Attempt{Request: request, AgentFinder: rerun}, uint64(0)
+	intervals, unchainedCount := backoff.NewExponentialBackOff(), 0
+	intervals.MaxInterval = maxRetryInterval
 	result, err := backoff.Retry(ctx, func() (model.Result, error) {
 		attempt.Token, attempt.IdempotencyKey = rand.Text(), model.FormatIdempotencyKey(rerun.uid, step, keyVariant)
 		urlIndex := &rerun.urlIndexes[int(agent)%len(rerun.urlIndexes)]
@@ -84,8 +94,12 @@ func (rerun *Caller) CallModel(
 		if err != nil {
 			urlIndex.CompareAndSwap(int32(attempt.URLIndex), int32(attempt.URLIndex+1))
 		}
-		switch failure, isModelError := errors.AsType[*model.Error](err); {
-		case !isModelError || failure.Outcome == pb.Outcome_OUTCOME_FATAL:
+		failure, isModelError := errors.AsType[*model.Error](err)
+		if isModelError && !rerun.continuesChain(failure) {
+			unchainedCount++
+		}
+		switch {
+		case !isModelError || failure.Outcome == pb.Outcome_OUTCOME_FATAL || unchainedCount >= MaxAttemptCount:
 			err = backoff.Permanent(err) // nil stays nil
 		case failure.Outcome == pb.Outcome_OUTCOME_INVALID:
 			attempt.PreviousError, keyVariant = failure.Message, keyVariant+1
@@ -93,7 +107,7 @@ func (rerun *Caller) CallModel(
 			err = fmt.Errorf("%w (%w)", err, &backoff.RetryAfterError{Duration: failure.RetryAfter})
 		}
 		return result, err
-	}, backoff.WithMaxTries(MaxAttemptCount))
+	}, backoff.WithBackOff(intervals), backoff.WithMaxTries(maxChainedAttemptCount))
 	// A nil value is null in a model.Result, but unchanged in a lockstep.Result.
 	for _, value := range []*[]byte{&result.Public, &result.Private} {
 		if *value == nil {
@@ -104,6 +118,11 @@ func (rerun *Caller) CallModel(
 		Position: result.Position, Public: result.Public, Private: result.Private, Output: result.Output,
 		Idle: result.Idle, Attributes: cmp.Or(result.Attributes, &world.NamedAttributes{}), Send: result.Send,
 	}, err
+}
+
+func (rerun *Caller) continuesChain(failure *model.Error) bool {
+	isOpenAI := !rerun.hasFreeResponses
+	return isOpenAI && failure.Outcome == pb.Outcome_OUTCOME_INVALID && failure.Status == http.StatusOK
 }
 
 func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (model.Result, error) {
