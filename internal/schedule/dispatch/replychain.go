@@ -74,7 +74,7 @@ func (retry *retryState) continuesChain(report *pb.CallReport) bool {
 // findChainRoute returns the route at which a step must continue its chain.
 func (run *Run) findChainRoute(retry *retryState) (routing.Route, bool) {
 	route, ok := run.routes.FindRoute(retry.chain.endpoint)
-	return route, ok && (route.IsWorking() || !run.routes.HasHealthyRoute()) &&
+	return route, ok && (route.MayBeWorking() || !run.routes.HasHealthyRoute()) &&
 		(retry.chain.length < retry.getMaxChainLength() || run.servesOtherSteps(retry))
 }
 

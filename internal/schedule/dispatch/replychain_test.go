@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -113,4 +114,21 @@ func TestAURLWhoseRepliesBecomeInvalidWithinAStepPausesNoCrowd(t *testing.T) {
 	service.serveCalls(2 * time.Minute)
 	require.Empty(t, service.Pauses)
 	require.Greater(t, int(run.GetLowestClock()), 5)
+}
+
+func TestOccasionalInvalidRepliesAtEqualURLsRepeatNoRequest(t *testing.T) {
+	service, isSent := newServiceWithoutRuns(t, 2, 32), map[string]bool{}
+	service.addColdRun(100, 1000, buildOpenAIModelAt("a", "b", "c", "d"))
+	random := rand.New(rand.NewPCG(1, 1))
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		request := fmt.Sprint(start.AgentStep, start.PreviousError)
+		require.False(t, isSent[request], "request %s was repeated", request)
+		isSent[request] = true
+		latency, report := respondInASecond(start)
+		if len(start.PreviousError) < maxInvalidCount-1 && random.IntN(4) == 0 {
+			_, report = rejectReply(start, "r")
+		}
+		return latency, report
+	}
+	require.Greater(t, service.serveCalls(time.Minute), 1000)
 }

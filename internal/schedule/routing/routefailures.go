@@ -81,7 +81,16 @@ func (failures *routeFailures) showsUnavailable(now, typicalLatency time.Duratio
 func (route Route) IsAvoided() bool { return route.failures.isAvoided }
 
 // IsWorking reports whether the route has a worker, and nothing shows that it cannot serve the run.
-func (route Route) IsWorking() bool {
-	return route.condition != ConditionDown && !route.failures.isUnavailable &&
+func (route Route) IsWorking() bool { return route.isReachable() && !route.failures.isUnavailable }
+
+// MayBeWorking is IsWorking, but tolerates a series of invalid replies that a working model can give by chance.
+func (route Route) MayBeWorking() bool {
+	const maxChanceCount = 10
+	return route.IsWorking() || route.isReachable() && route.limit.hasSucceeded &&
+		route.failures.rejectionCount == 0 && route.failures.count <= maxChanceCount
+}
+
+func (route Route) isReachable() bool {
+	return route.condition != ConditionDown &&
 		(route.RunningCount > 0 || route.pool.peek() != nil || route.shared.scope == scopeCluster)
 }
