@@ -35,7 +35,7 @@ type failureCause struct{ isStep, isRun, isWorker bool }
 // attributeOutcome processes the report of a call whose state does not reflect it yet.
 func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallReport) (cause failureCause) {
 	if call.kind == kindReplay {
-		run.finishReplay(now, call, report.GetOutcome())
+		run.finishReplay(now, call, report)
 		return cause
 	}
 	attempts, retry := &call.endpoint.FirstAttempts, run.agents[call.Agent].retry

@@ -18,7 +18,7 @@ import (
 //  2. A step that has succeeded is sent again with its true input, and its result is discarded. In an outage
 //     this replay is rejected, and not billed.
 //  3. No input is kept, as after a failover, or a cache answers the replay. The step is at fault if it is the suspect,
-//     or if rule 1 lacks only the duration.
+//     or if rule 1 lacks only the duration. The latter also applies if the service refuses replays.
 const (
 	// A nearly spent quota admits single calls, so rule 2 needs this many consecutive successful replays.
 	requiredReplayCount = 2
@@ -26,30 +26,38 @@ const (
 	minCacheSpeedup = 8
 )
 
+// keptStep is zero, or has succeeded in originalLatency.
+type keptStep struct {
+	step            world.AgentStep
+	originalLatency time.Duration
+}
+
 // stepReplay is the state of that test for one run.
 type stepReplay struct {
-	// candidates were started with Start.KeepsInput. step is the first of them that has succeeded, or zero.
+	// candidates were started with Start.KeepsInput. The first that succeed for two agents take turns after a
+	// failed replay, since the service may reject every step of one agent.
 	candidates []world.AgentStep
-	step       world.AgentStep
-	// originalLatency is that of step's successful call.
-	originalLatency time.Duration
+	keptStep
+	alternative keptStep
 	// suspect, unless zero, was rejected while calls that began no earlier succeeded. The ledger has it too.
 	suspect world.AgentStep
-	// firstAttemptCount counts until step is set.
+	// firstAttemptCount counts until alternative is set.
 	firstAttemptCount uint
 	isDue             bool
 	// call is the latest replay, or nil.
 	call *call
-	// These three are reset by any other success of the run. No replay starts before nextTime.
+	// These four are reset by any other success of the run. No replay starts before nextTime.
 	successCount int
 	isCached     bool
 	nextTime     time.Duration
+	// isRefused is set if the service has answered a replay with an error that concerns its body.
+	isRefused bool
 }
 
 // keepsInput selects candidates at growing intervals, since the steps that fail are often adjacent.
 func (run *Run) keepsInput(started *call) bool {
 	replay := &run.replay
-	if replay.step.Step != 0 || started.kind != kindOrdinary || run.agents[started.Agent].retry != nil {
+	if replay.alternative.step.Step != 0 || started.kind != kindOrdinary || run.agents[started.Agent].retry != nil {
 		return false
 	}
 	replay.firstAttemptCount++
@@ -61,14 +69,19 @@ func (run *Run) keepsInput(started *call) bool {
 }
 
 func (replay *stepReplay) observeSuccess(step world.AgentStep, latency time.Duration) {
-	if slices.Contains(replay.candidates, step) {
-		replay.step, replay.originalLatency, replay.candidates = step, latency, nil
+	switch {
+	case !slices.Contains(replay.candidates, step):
+	case replay.step.Step == 0:
+		replay.keptStep = keptStep{step, latency}
+	case replay.step.Agent != step.Agent:
+		replay.alternative, replay.candidates = keptStep{step, latency}, nil
 	}
 	replay.resetResults()
 }
 
 func (replay *stepReplay) resetResults() {
 	replay.isDue, replay.isCached, replay.successCount, replay.nextTime = false, false, 0, 0
+	replay.isRefused = false
 }
 
 // collectEvidence follows each rejection of a step.
@@ -107,7 +120,7 @@ func (run *Run) exportSuspect() *pb.RejectedStep {
 func (run *Run) confirmStepFault(now time.Duration, retry *retryState, isCausedByStep bool) bool {
 	isOvertaken := isCausedByStep && retry.overtakenCount >= routing.FailureThreshold
 	switch replay := &run.replay; {
-	case isOvertaken && retry.overtakenTime-retry.firstStartTime >= maxRateLimitDuration:
+	case isOvertaken && (retry.overtakenTime-retry.firstStartTime >= maxRateLimitDuration || replay.isRefused):
 		return true
 	case !isCausedByStep && 2*len(run.retries.states) > int(run.agentCount): // Most steps are rejected.
 		return false
@@ -137,8 +150,8 @@ func (run *Run) startReplay(now time.Duration) {
 }
 
 // finishReplay takes the place of attributeOutcome.
-func (run *Run) finishReplay(now time.Duration, ended *call, outcome pb.Outcome) {
-	switch outcome {
+func (run *Run) finishReplay(now time.Duration, ended *call, report *pb.CallReport) {
+	switch report.GetOutcome() {
 	case pb.Outcome_OUTCOME_CANCELED:
 	case pb.Outcome_OUTCOME_SUCCEEDED:
 		expectedLatency := min(run.replay.originalLatency, time.Duration(ended.endpoint.GetMeanLatency()))
@@ -150,6 +163,11 @@ func (run *Run) finishReplay(now time.Duration, ended *call, outcome pb.Outcome)
 	default:
 		run.replay.successCount, run.replay.nextTime = 0, now+run.getRejectionTimeout()
 		run.replay.suspect = world.AgentStep{}
+		run.replay.isRefused = report.GetOutcome() == pb.Outcome_OUTCOME_INVALID ||
+			report.GetHttpStatus() == statusConflict || report.GetHttpStatus() == minServerErrorStatus
+		if run.replay.alternative.step.Step != 0 {
+			run.replay.keptStep, run.replay.alternative = run.replay.alternative, run.replay.keptStep
+		}
 		run.ledger.RequireSave()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
@@ -117,4 +118,23 @@ func TestAnOutageBehindACachingGatewayCausesNoPause(t *testing.T) {
 	service.respond = buildRejection(0)
 	service.answerReplaysFromCache()
 	service.requireRecovery(service.runs[0])
+}
+
+func TestAnOvertakenStepPausesTheRunAlthoughAReplayFails(t *testing.T) {
+	for _, refusesReplays := range []bool{false, true} {
+		for agent := range world.AgentIndex(10) {
+			service := newServiceWithoutRuns(t, 2, 16)
+			service.addColdRun(10, 1000, buildModelAt("a"))
+			service.respond = buildResponder(300*time.Millisecond, pb.Outcome_OUTCOME_SUCCEEDED)
+			service.serveCalls(5 * time.Second)
+			service.injectFault(func(start Start) (time.Duration, *pb.CallReport) {
+				if start.IsReplay && refusesReplays {
+					return buildRefusal(pb.Outcome_OUTCOME_INVALID, 400)(start)
+				}
+				return rejectCall(0)
+			}, func(start Start) bool { return start.Agent == agent || start.IsReplay && refusesReplays })
+			service.serveCalls(25 * time.Minute)
+			assert.Len(t, service.Pauses, 1, "agent=%d, refusesReplays=%t", agent, refusesReplays)
+		}
+	}
 }
