@@ -6,10 +6,10 @@ for one step. The release had made 1,529 and 5.
 **Cause.** The [fix for one faulty worker](bug-one-bad-worker-or-url-pauses-run.md) blamed each worker in turn, and tested the others again
 for each step, while all other steps were retried too.
 
-**Fix.** Five invalid replies to a step pause the run at once if they came from five workers, or if no worker has had a success meanwhile
-and all have had a refusal. No other worker is tested again if the last one served another step during its call. Refusals of a connection,
+**Fix.** Five invalid replies to a step pause the run at once if they came from five workers of which one serves other steps, or if all
+workers have had a refusal since the latest success. No other worker is tested again if the last one served another step during its call. Refusals of a connection,
 an address or credentials keep the longer search. The same case now makes 1,164 calls, and at most 5 for a step.
 
-**Cost.** Five workers whose proxy answers with invalid bodies can pause a run.
+**Failed attempt.** Any five workers sufficed at first. A model tester of that fix saw that one faulty URL or machine then paused the run.
 
-**Test.** `TestInvalidRepliesFromEveryWorkerCostFiveAttemptsAtAStep`.
+**Tests.** `TestInvalidRepliesFromEveryWorkerCostFiveAttemptsAtAStep`, `TestInvalidRepliesOfOneURLPauseNoRunWhileTheOtherIsLimited`.

@@ -253,3 +253,22 @@ func TestARunWithoutAResponseTakesNoMoreThanItsShare(t *testing.T) {
 	service.serveCalls(30 * time.Second)
 	require.Equal(t, 4, hanging.callCounts.running)
 }
+
+func TestInvalidRepliesOfOneURLPauseNoRunWhileTheOtherIsLimited(t *testing.T) {
+	for _, workerCount := range []int{1, 8} {
+		for _, shape := range townShapes {
+			service := newServiceWithoutRuns(t, workerCount, 8)
+			service.addColdRun(shape.agentCount, shape.spacing, buildModelAt("a", "b"))
+			service.serveCalls(5 * time.Second)
+			respondAtB := applyAtRandom(0.3, buildRejection(0))
+			service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+				if start.URLIndex == 0 {
+					return refusalsByName["not JSON"](start)
+				}
+				return respondAtB(start)
+			}
+			service.serveCalls(time.Minute)
+			assert.Empty(t, service.Pauses, "workerCount=%d, shape=%v", workerCount, shape)
+		}
+	}
+}

@@ -151,15 +151,28 @@ func (run *Run) areAllWorkersRefusing(minTime time.Duration) bool {
 // and so are those of all other steps meanwhile. So it tries no more workers once the run's other calls exclude them.
 func (run *Run) isInvalidEverywhere(now time.Duration, failed *call, report *pb.CallReport) bool {
 	retry, isReply := run.agents[failed.Agent].retry, isReplyToStep(report)
-	workerCount := len(slices.Compact(slices.Sorted(slices.Values(retry.replyWorkerIDs))))
-	if isReply && len(retry.replyWorkerIDs) >= maxInvalidCount && !run.hasUntriedRequest(now, retry) &&
-		(workerCount >= maxInvalidCount || run.areAllWorkersRefusing(retry.refused.firstTime)) {
+	workerIDs, hasServingWorker := map[WorkerID]bool{}, false
+	var replies []pathKey
+	for _, key := range retry.replies {
+		if !run.isRouteExcluded(key.endpoint) {
+			replies, workerIDs[key.workerID] = append(replies, key), true
+			worker := run.dispatcher.workers[key.workerID]
+			hasServingWorker = hasServingWorker || worker != nil && worker.hasSucceededAt(key, retry.refused.firstTime)
+		}
+	}
+	if isReply && len(replies) >= maxInvalidCount && !run.hasUntriedRequest(now, retry) &&
+		!run.mayBeCausedByOneURL(retry, replies) &&
+		(len(workerIDs) >= maxInvalidCount && hasServingWorker || run.areAllWorkersRefusing(retry.refused.firstTime)) {
 		return true
 	}
-	success := failed.worker.lastSuccess
-	isPathServing := isReply && success.endpoint == failed.endpoint && success.time > failed.startTime
+	isPathServing := isReply && failed.worker.hasSucceededAt(failed.getPathKey(), failed.startTime)
 	return run.isRefusedEverywhere(now, retry, maxInvalidCount) &&
 		(isPathServing || !run.requestRetest(now, retry, failed))
+}
+
+// hasSucceededAt reports whether the worker's latest success was at the path's endpoint, and after minTime.
+func (worker *worker) hasSucceededAt(key pathKey, minTime time.Duration) bool {
+	return worker.lastSuccess.endpoint == key.endpoint && worker.lastSuccess.time > minTime
 }
 
 // hasUntriedRequest reports whether the step's replyChain is incomplete, or another URL may serve it.
@@ -181,7 +194,6 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 		}
 	}
 	// The limits on time and on workers bound the attempts at a step if the explanations are wrong.
-	isModelWorking := run.servesOtherSteps(retry)
 	switch {
 	case retry.refused.hasLasted(now, run.model.GetRetryTimeout().AsDuration()):
 		return true
@@ -190,16 +202,22 @@ func (run *Run) isRefusedEverywhere(now time.Duration, retry *retryState, minCou
 	case len(workerIDs) >= maxFailureCount:
 		return true
 	case len(unexplained) < minCount,
-		len(retry.replyWorkerIDs) == 0 && len(workerIDs) < maxInvalidCount && run.hasServingWorkerExcept(workerIDs):
+		len(retry.replies) == 0 && len(workerIDs) < maxInvalidCount && run.hasServingWorkerExcept(workerIDs):
 		return false
 	}
 	first := unexplained[0]
 	hasTwoWorkers := slices.ContainsFunc(unexplained, func(key pathKey) bool { return key.workerID != first.workerID })
-	hasTwoURLs := slices.ContainsFunc(unexplained, func(key pathKey) bool { return key.endpoint != first.endpoint })
+	return (hasTwoWorkers || !run.hasOtherWorker(first, true)) && !run.mayBeCausedByOneURL(retry, unexplained)
+}
+
+// mayBeCausedByOneURL takes at least one refusal of the step.
+func (run *Run) mayBeCausedByOneURL(retry *retryState, refusals []pathKey) bool {
+	first := refusals[0]
+	hasTwoURLs := slices.ContainsFunc(refusals, func(key pathKey) bool { return key.endpoint != first.endpoint })
 	hasOtherRoute := slices.ContainsFunc(run.routes.List(), func(route routing.Route) bool {
 		return route.Endpoint != first.endpoint && route.IsWorking()
 	})
-	return (hasTwoWorkers || !run.hasOtherWorker(first, true)) && (hasTwoURLs || !hasOtherRoute || isModelWorking)
+	return !hasTwoURLs && hasOtherRoute && !run.servesOtherSteps(retry)
 }
 
 // markURLTried reports whether this is the step's first attempt at that entry of Model.Urls since its first refusal.

@@ -42,8 +42,8 @@ type retryState struct {
 	// such rejection, or else the first, was at overtakenTime.
 	overtakenCount int
 	overtakenTime  time.Duration
-	// replyWorkerIDs has the worker of each failure in refused for which isReplyToStep holds.
-	replyWorkerIDs []WorkerID
+	// replies has the path of each failure in refused for which isReplyToStep holds.
+	replies []pathKey
 	// refusals has the path of each failure in refused.
 	refusals        []pathKey
 	triedURLIndexes []int32
@@ -221,7 +221,7 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 		retry.refused.addFailure(now)
 		retry.refusals = append(retry.refusals, failed.getPathKey())
 		if isReplyToStep(report) {
-			retry.replyWorkerIDs = append(retry.replyWorkerIDs, retry.lastWorkerID)
+			retry.replies = append(retry.replies, failed.getPathKey())
 		}
 	}
 	switch report.GetOutcome() {
