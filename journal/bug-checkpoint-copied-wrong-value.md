@@ -28,7 +28,8 @@ then never got a copy. A shard that lacks a live voter now gets one once the scr
 **Limits.** A replica that is down, or silent for 2 s, is not compared, nor for a voter one that takes over 20 ms a page.
 Metadata is compared only at equal log indexes.
 
-**Cost.** Each transfer begins with one read of the whole store, on one core of each live replica. A move of replicas that differ
+**Cost.** Each transfer begins with one read of the whole store, on one core of each live replica. For 400 MB it took 6.2, 5.0 and 5.3 s,
+at a load average of about 200 on 32 cores. A quorum that needs the receiver waits that long too. A move of replicas that differ
 waits for the next scrub. Three optional fields of `ReadPage` and one of the manifest are new.
 
 **Tests.** `TestRepair_CheckpointCopiesNoWrongValue`, `TestRepair_CheckpointCopiesNoStoreThatLacksAKey`,

@@ -12,7 +12,7 @@ it for 54 s. The planner counted the server as up, so nothing was healed, and `c
 | Question | Choice | Not built, and why |
 | --- | --- | --- |
 | What is timed? | Every file operation, through one wrapper of the file system, and a probe that overwrites and syncs one small file four times a second | Without the probe, an idle server is missed. Pebble's `WithDiskHealthChecks` checks every 2 s, and only writes. |
-| And large operations? | A read, write or sync gets another second for each 8 MiB that it covers, and the removal of a directory a minute | The same timeout for all. The sync of a received table can take seconds on a healthy disk. |
+| And large operations? | A read, write or sync gets another second for each 8 MiB that it covers, and a directory is removed file by file | The same timeout for all. The sync of a received table can take seconds on a healthy disk. |
 | When does a disk hang? | An operation is pending for 1 s, and for over four times the latency of most peers | A fixed timeout alone. When all disks are slow, each leader in turn would resign. |
 | What does the replica do? | It stops Raft and refuses reads, if the other voters with healthy disks are a quorum | A handover needs a suitable successor, so each state needs its own rule. Stopping needs no write and no peer. |
 | | | An exit needs a supervisor, and a thread that waits for a frozen file system prevents it. A brief hang of shared storage would stop the whole cluster. |
