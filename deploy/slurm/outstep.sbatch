@@ -135,6 +135,14 @@ stop_steps() {
 	server_pids=() worker_pids=()
 }
 
+remove_data() {
+	local id
+	for ((id = 1; id <= SERVER_COUNT; id++)); do
+		run_on_server_host "$id" rm -rf "$data_prefix-$id" || rm -rf "$data_prefix-$id" || true
+	done
+	rmdir "$run_id.data" 2>/dev/null || true
+}
+
 start_server() {
 	start_step "server-$1" "${server_hosts[$1 - 1]}" server --id "$1" --peers "${peers#,}" \
 		--listen "${LISTEN_HOST:-0.0.0.0}:$((BASE_PORT + $1))" --data-dir "$data_prefix-$1" \
@@ -319,7 +327,7 @@ wait_for_calls() {
 
 [[ ! -e $cluster_file ]] || load_previous_cluster
 : "${BUDGET_PARTS:=$((${#LOCAL_DIRECTORY} ? 20 : 1))}"
-trap stop_steps EXIT
+trap 'stop_steps; $is_continued || remove_data' EXIT
 start_servers
 wait_for_cluster
 # An origin is restored as paused. A fork with a backup of its own needs it only for reuse.
@@ -337,9 +345,11 @@ if [[ $(compute_amounts 'available > 0' | cut -f2) == *0* ]]; then
 	exit 1
 fi
 limits=$(compute_amounts 'min(available, usage + part)')
-record_spending 'lost + max(limit, usage)'
 submit_run "$limits"
+# From here on, an error leaves the data directories, which may hold steps that the backup lacks.
+trap stop_steps EXIT
 record_cluster "$backup_file"
+record_spending 'lost + max(limit, usage)' # No worker has started, so nothing was spent before.
 if [[ $(read_status_field state) == paused* ]]; then
 	run_command resume "$run_id" || true # With a spent budget, the run stays paused.
 fi
@@ -352,14 +362,10 @@ write_backup
 status=$(run_command status "$run_id" --json)
 record_spending 'lost + usage'
 
-# An error before this point leaves the data directories, which may hold steps that the backup lacks.
 rm "$cluster_file"
 sync .
 exit_status=0
 outstep wait "$run_id" "${tls[@]}" || exit_status=$?
 stop_steps
-for ((id = 1; id <= SERVER_COUNT; id++)); do
-	run_on_server_host "$id" rm -rf "$data_prefix-$id" || true
-done
-rmdir "$run_id.data" 2>/dev/null || true
+remove_data
 ((exit_status == 0))

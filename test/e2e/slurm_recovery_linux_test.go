@@ -100,6 +100,19 @@ func TestTheSlurmScriptStartsAServerOnceAKilledJobHasReleasedItsPort(t *testing.
 	job.requireExit(0)
 }
 
+func TestASlurmJobWhoseScenarioIsRefusedSpendsNoBudgetAndLeavesNoData(t *testing.T) {
+	site, model := newSlurmSite(t), startModel(t, respondWithChecksum)
+	site.variables = []string{"LOCAL_DIRECTORY="}
+	startJob := func(stepCount int, version string) *process {
+		return site.startJob(editScenario(t, model.writeScenario(t, stepCount, buildAgentLines(1)...),
+			"kind: http", "kind: http\n  budget: {calls: 2}\n  version: "+version), "town")
+	}
+	startJob(1, "first").requireExit(0)
+	startJob(2, "second").requireExit(2, "model.version")
+	startJob(2, "first").requireExit(0)
+	require.NoDirExists(t, filepath.Join(site.submitDirectory, "town.data"))
+}
+
 func TestTheSlurmScriptKeepsEachServerOnItsNode(t *testing.T) {
 	t.Parallel()
 	script := `set -euo pipefail
