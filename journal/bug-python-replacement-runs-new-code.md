@@ -13,7 +13,8 @@ module. Modification times alone missed a deployment that keeps them.
 
 **The first processes** could still differ if a file changed between their imports of it. Now the first to load a path publishes a digest of its content, and any
 other that finds different content exits: before it serves, or in an import hook before a step loads the module. Times are not compared, so a program may
-generate the same module at every start.
+generate the same module at every start. A model tester found that this ended a process whose step rewrote and imported its own module, so each process
+checks a path only once.
 
 **Tests.** `test_child_is_not_replaced_after_a_change_of_a_module_that_a_step_imports`,
 `test_child_is_not_replaced_after_a_change_that_keeps_the_time_and_size` and `test_replacement_exits_if_a_module_changes_during_its_startup`, and `test_sources.py`.

@@ -40,6 +40,7 @@ class SourceLog:
         self._directory = directory
         self._versions: dict[str, tuple[str, float, int]] = {}
         self._module_count = 0
+        self._claimed_paths: set[str] = set()
 
     def record_modules(self) -> None:
         if self._module_count == len(sys.modules):
@@ -71,6 +72,8 @@ class SourceLog:
 
     def _claim_content(self, path: str) -> None:
         """The first process to load `path` decides its content. Creating a link is atomic."""
+        if path in self._claimed_paths:  # importing a module again is a reload too
+            return
         link_path = self._directory / f"{hashlib.sha256(os.fsencode(path)).hexdigest()}.module"
         try:
             for _ in range(_READ_COUNT):
@@ -78,6 +81,7 @@ class SourceLog:
                 with contextlib.suppress(FileExistsError):
                     link_path.symlink_to(content_id)
                 if os.readlink(link_path) == content_id:
+                    self._claimed_paths.add(path)
                     return
                 time.sleep(_READ_INTERVAL_SECONDS)
         except OSError:  # the module has no file, or the service has ended

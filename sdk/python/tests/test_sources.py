@@ -51,3 +51,22 @@ def test_step_does_not_import_another_version_than_another_process(
     with pytest.raises(ConnectionError):
         service.call_step()
     wait_until(lambda: "helper.py' has changed" in service.read_log())
+
+
+def test_step_may_rewrite_and_import_its_own_module_again(start_service: StartService) -> None:
+    source = """
+        import tempfile
+
+        sys.dont_write_bytecode = True
+        sys.path.append(tempfile.mkdtemp())
+
+        def step(request):
+            with open(os.path.join(sys.path[-1], "skill.py"), "w") as file:
+                file.write(f"RESPONSE = {request}")
+            sys.path_importer_cache.clear()
+            sys.modules.pop("skill", None)
+            return __import__("skill").RESPONSE
+        """
+    service = start_service(source, "--processes=2")
+    for version in range(3):
+        assert json.loads(service.call_step({"output": version})[1]) == {"output": version}
