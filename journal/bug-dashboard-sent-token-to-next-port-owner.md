@@ -17,6 +17,9 @@ between two polls.
 one for each server that has answered it. It cannot pin an address there, so a next owner that reaches a server with the same token can relay a challenge, and read
 from that one process.
 
+A model tester of that change found that servers behind tunnels of their own can report equal addresses, and evicted each other's challenges. The page
+now keeps the latest 32, whatever their addresses.
+
 **Tests.** `TestThePortsNextOwnerGetsNoValidCredential`, `TestThePortsNextOwnerGetsNoTokenThroughAProxy` and `TestAPageSignsForEachServerBehindAProxy`.
 
 **Remaining.** A page on plain HTTP outside loopback has no `crypto.subtle`, and sends the token, like every other client without TLS.

@@ -69,9 +69,16 @@ func TestAPageSignsForEachServerBehindAProxy(t *testing.T) {
 	page, town := startBrowser(t), startCluster(t, transport.Security{})
 	town.submitRun("demo", agents)
 	var requestCount atomic.Int64
+	var hasEqualAddresses atomic.Bool
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		server := town.cluster.Servers[int(requestCount.Add(1))%len(town.cluster.Servers)]
 		request.SetURL(&url.URL{Scheme: "http", Host: server.Address})
+	}, ModifyResponse: func(response *http.Response) error {
+		// Servers behind tunnels of their own can have equal addresses.
+		if challenge := response.Header.Get("Outstep-Challenge"); challenge != "" && hasEqualAddresses.Load() {
+			response.Header.Set("Outstep-Challenge", "127.0.0.1:1 "+challenge)
+		}
+		return nil
 	}})
 	t.Cleanup(proxy.Close)
 	page.runActions(chromedp.Navigate(proxy.URL + "/?run=demo#token=" + town.cluster.GeneratedToken))
@@ -80,6 +87,8 @@ func TestAPageSignsForEachServerBehindAProxy(t *testing.T) {
 	page.waitForValue(`String(authorization.split(",").length)`, strconv.Itoa(len(town.cluster.Servers)))
 	authorization := page.evaluateScript(t, "authorization")
 	require.Equal(t, http.StatusOK, town.sendRequest("GET", "/v1/cluster/servers", authorization))
+	hasEqualAddresses.Store(true)
+	page.waitForValue(`String(authorization.split(",").length)`, strconv.Itoa(2*len(town.cluster.Servers)))
 }
 
 // recordAuthorization keeps the latest Authorization header in window.authorization, and returns the next one.

@@ -7,7 +7,7 @@
 export const maxChallengeCount = 32;
 
 let token = sessionStorage.getItem("token");
-// The latest challenge of each server address. It is null if the token itself is sent, and undefined until that is decided.
+// The latest challenges. It is null if the token itself is sent, and undefined until that is decided.
 let challenges = isSecureContext ? undefined : null;
 let isProxied = false;
 
@@ -50,9 +50,11 @@ export function acceptChallenge(header) {
     const url = header && URL.parse(`http://${address}`);
     isProxied = url && !(isLocal(url) && url.port === location.port);
     const isSigning = url && (location.protocol === "http:" || (isLocal(url) && isProxied));
-    challenges = isSigning ? new Map([[address, header]]) : null;
-  } else if (challenges && header && (challenges.delete(address) || isProxied)) {
-    challenges = new Map([...challenges, [address, header]].slice(-maxChallengeCount));
+    challenges = isSigning ? [header] : null;
+  } else if (challenges && header && isProxied) {
+    challenges = [...challenges.filter((other) => other !== header), header].slice(-maxChallengeCount);
+  } else if (challenges?.[0].startsWith(`${address} `)) {
+    challenges = [header];
   }
 }
 
@@ -69,7 +71,7 @@ export async function buildAuthorization() {
     return `Bearer ${token}`;
   }
   if (token && challenges) {
-    const signatures = await Promise.all([...challenges.values()].sort().map(signChallenge));
+    const signatures = await Promise.all(challenges.toSorted().map(signChallenge));
     sessionStorage.setItem("authorization", `Outstep-Signature ${signatures.join(",")}`);
   }
   return sessionStorage.getItem("authorization");
