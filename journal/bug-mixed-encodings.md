@@ -11,6 +11,7 @@ ends with one is never refused.
 
 **Regression.** A model tester of the fixes found valid files without a final line break that were refused, because their last characters have the bytes of
 a line feed and any delimiter. If the file is valid UTF-16, those bytes must now spell a complete row, with the file's own delimiter and as many cells as its header.
+Counting only after the first line feed missed a row before a blank line, as another model tester found.
 
 **Remaining.** A file whose last characters do that, such as two columns that end in 上本町, is byte for byte a file with an appended row. It is refused, with
 the advice to end it with a line break. `TestUTF16TextThatSpellsACompleteUTF8RowIsAccepted` is expected to fail.

@@ -14,8 +14,10 @@ var (
 	errMixedEncodings = errors.New("the file seems to have both UTF-8 and UTF-16 rows; " +
 		"save it in one encoding, with a line break at its end")
 	// UTF-16 has a zero byte in each line break and delimiter, and UTF-8 has none.
-	utf8RowPattern  = regexp.MustCompile(`^[^\0]{2}.*\n$|\n.*[,;\t|]|\n.+\n$`)
+	utf8RowPattern  = regexp.MustCompile(`^[^\0]{2}.*\n+$|\n.*[,;\t|]|\n.+\n$`)
 	utf16RowPattern = regexp.MustCompile(`\0[\n,;\t|]\0|\n\0$`)
+	// utf8LinePattern matches CRLF, or a whole line of several ASCII cells.
+	utf8LinePattern = regexp.MustCompile(`\r\n|\n[ -~]+[,;\t|][\t -~]+\n`)
 )
 
 // encodingChecker fails at the end of a file to which rows were appended in the other supported encoding.
@@ -50,12 +52,11 @@ func (checker *encodingChecker) isMixed() bool {
 	if !utf8.Valid(lastLines) || !utf8RowPattern.Match(end) {
 		return false
 	}
-	if checker.totalBytes%2 == 1 || len(end) == tailBytes || bytes.Contains(end, []byte("\r\n")) {
+	if checker.totalBytes%2 == 1 || len(end) == tailBytes || utf8LinePattern.Match(end) {
 		return true
 	}
 	// Many UTF-16 characters contain the byte of a line feed or a delimiter, so only a complete row is evidence.
-	if len(lastLines) == 0 {
-		lastLines = end[len(end)%2:] // without the second byte of a character
-	}
-	return utf8.Valid(lastLines) && bytes.Count(lastLines, []byte(checker.delimiter)) >= checker.delimiterCount
+	rows := end[len(end)%2:] // without the second byte of a character
+	return (len(lastLines) > 0 || utf8.Valid(rows)) &&
+		bytes.Count(rows, []byte(checker.delimiter)) >= checker.delimiterCount
 }
