@@ -12,6 +12,9 @@ English words for the answer.
 
 **Cost.** A harmless label such as `Antwort:` costs a retry, which asks for the object without a label.
 
+**A regression.** A model tester of this fix found that the language of a code fence, such as `js`, counted as a label, and the period of an
+abbreviation as the end of a sentence. Neither does now.
+
 **Tests.** `TestReply_DraftInSeveralWordsOrWithdrawnIsRefused`, `TestReply_UnknownLabelIsRefusedFromRevision3` and
 `TestDraftLabelInAnotherLanguageIsRecognized`.
 

@@ -29,13 +29,14 @@ func TestRedaction_KeepsTheValueOfAHeaderThatIsNoKey(t *testing.T) {
 
 func TestRedaction_NeitherAltersNorSavesAValueThatMayBeAKey(t *testing.T) {
 	const value = "END_OF_CONVERSATION"
-	address := startFixedService(t, 200, `{"output":"`+value+`"}`)
+	address := startFixedService(t, 200, `{"output":"`+value+`","usage":{"tokens":7}}`)
 	variables := environment{urlVariable: address, headersVariable: "X-Town-Token: " + value}
 	_, err := newTestCaller(t, newTestSpec(address), variables).Call(t.Context(), newTestAttempt())
 	require.ErrorContains(t, err, "X-Town-Token")
 	var failure *Error
 	require.ErrorAs(t, err, &failure)
 	require.NotContains(t, failure.Message+string(failure.Response), value)
+	require.Len(t, failure.Usage, 1)
 
 	for _, name := range []string{"X-Town-Auth-Token", "X-Token", "Private-Token"} {
 		variables[headersVariable] = name + ": " + value

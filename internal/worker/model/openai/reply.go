@@ -47,8 +47,11 @@ var (
 	withdrawalPattern = regexp.MustCompile(
 		`(?im)^\PL*(?:(?:(?:but )?wait|no|hmm+)\s*[,.!…—]|actually\b|on second thought|` +
 			`(?:scratch|ignore|disregard) th)`)
-	// leadInPattern matches the text after the last line break, end of a sentence or token of a chat template.
-	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।>]*\z`)
+	// leadInPattern matches the text after the last line break, end of a sentence or token such as <|message|>.
+	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।|]*\z`)
+	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.
+	innerPeriodPattern  = regexp.MustCompile(`\b(?:Mrs?|Ms|Dr|Prof|St)\.|\.( *[\p{Ll}\d])`)
+	openingFencePattern = regexp.MustCompile("(?:```|~~~) *[\\w+-]*\\s*\\z")
 	// labelWordPattern matches a word, or about as much of a script that has no spaces.
 	labelWordPattern = regexp.MustCompile(
 		`[\p{Han}\p{Hiragana}\p{Katakana}]{1,2}|[\p{Thai}\p{Lao}\p{Khmer}\p{Myanmar}]{1,5}|[\pL\pM]+`)
@@ -185,6 +188,8 @@ func checkProse(before, after string, format replyFormat) error {
 	removeMarkup := func(text string) string {
 		return fencePattern.ReplaceAllString(tagPattern.ReplaceAllString(text, "\n"), "")
 	}
+	hasUnknownLabel := format.revision >= 3 &&
+		endsWithUnknownLabel(removeMarkup(openingFencePattern.ReplaceAllString(before, "")))
 	before, after = removeMarkup(before), removeMarkup(after)
 	for _, key := range keyPattern.FindAllStringSubmatch(before+"\n"+after, -1) {
 		if format.hasKey(strings.ToLower(key[2])) {
@@ -199,7 +204,7 @@ func checkProse(before, after string, format replyFormat) error {
 			withdrawalPattern.MatchString(after)) {
 		return errors.New("the text around the JSON object suggests a draft; reply with only the final action")
 	}
-	if format.revision >= 3 && endsWithUnknownLabel(before) {
+	if hasUnknownLabel {
 		return errors.New("the JSON object has a label, which may mark a draft; reply with the final action, unlabeled")
 	}
 	if continuationPattern.MatchString(after) || lastWordPattern.MatchString(before) && wordPattern.MatchString(after) {
@@ -212,7 +217,7 @@ func checkProse(before, after string, format replyFormat) error {
 // answerWords. Labels of drafts cannot be listed for every language, so only those of answers are.
 func endsWithUnknownLabel(text string) bool {
 	const maxLabelWords = 3
-	leadIn := leadInPattern.FindString(strings.TrimSpace(text))
+	leadIn := leadInPattern.FindString(innerPeriodPattern.ReplaceAllString(strings.TrimSpace(text), " $1"))
 	words := labelWordPattern.FindAllString(strings.ToLower(leadIn), maxLabelWords+1)
 	return len(words) <= maxLabelWords &&
 		slices.ContainsFunc(words, func(word string) bool { return !slices.Contains(answerWords, word) })

@@ -109,6 +109,8 @@ func TestReply_UnknownLabelIsRefusedFromRevision3(t *testing.T) {
 	for before, isAccepted := range map[string]bool{
 		"Erster Entwurf:\n": false, "Bo est là. **Brouillon :** ": false, "下書き：\n```json\n": false,
 		"## Черновик\n": false, "A rough answer:\n": false, "Option 1:\n": false,
+		"Entwurf Nr. 1:": false, "Entwurf -> ": false, "Entwurf:\n```js\n": false, "I will greet Mr. Smith:": true,
+		"```javascript\n": true, "Done.\n``` jsonc\n": true, "~~~text\n": true, "It is 9 a.m. so I leave:": true,
 		"**Final answer:**\n": true, "Sure! Here’s my action: ": true, "Ich grüße.\n": true, "好的。": true,
 		"Hier ist meine Antwort:\n": true, "这是我在这一步的行动：": true, "json\n": true, `I think: "Hello."` + "\n": true,
 	} {
