@@ -18,4 +18,10 @@ without the ancestor, but needs a new kind of record in the store and in backups
 **Cost.** One bit for each agent in the fork's spec, a second snapshot read, and the refusal. A fork of an earlier release has no such record until
 it is resubmitted while its origin exists. Until then it keeps its rule, as does each existing fork of it.
 
+**Found in the fix** by a model tester of the connectors. The first version also refused a new agent beside an idle one, although a new id was in no
+earlier input unless a fork has removed agents. Forks now record whether one has.
+
+**Still open.** The Slurm script restores only the direct origin, so it meets the refusal although the ancestor has a backup.
+`TestTheSlurmScriptRestoresTheAncestorThatDecidesAWake` is expected to fail.
+
 **Test.** `TestForksAtOneStepWakeTheAgentsThatTheirNetEditsWake`. It replaces a test that asserted the old calls for the same edits.
