@@ -21,8 +21,8 @@ The tests in `test/faults/history` plant a history for each rule of the checker.
 ## Kept
 
 - **A 503 during a fault.** Promise 3 permits any refusal.
-- **Stalls of up to 20 s.** Promise 5 names no time. The membership cases kill, freeze and cut off leaders under a bound of 2 s, so they
-  would show a slower failover. They would miss one that is slow only after another kind of fault.
+- **Stalls of up to 20 s.** Promise 5 names no time. The membership cases kill, freeze and cut off leaders under a bound of 2 s, and the
+  general faults of a leader or a follower may pause saving for 5 s.
 - **One repeated call for each agent, not for each slot.** A worker whose records cannot reach a shard still reports its calls and takes new ones.
 - **Any input with prediction.** A mispredicted call cannot become a record unnoticed, and the number of such calls has a budget.
 - **Unlimited repeats while the model hangs under a budget.** Each is a timeout, and the budget bounds them.

@@ -89,7 +89,8 @@ error, batch by batch, and only for a span that a requested extension covers. `T
 - **The bill of a task from before a rollback of shard 0.** The restored ledger never reserved it. That a restore forgets spending is a known issue.
 - **A task of a generation that was opened before one shard's rollback.** Until a feed shows the rollback, the coordinator receives
   what it would without one. The first record of the next generation has every saved step checked, and so does the run's end.
-- **The repetition of a call that the coordinator canceled after a rollback.** Its input may be lost, and the guarantees list that case.
-  The oracle does not check that the input really was lost.
+- **The repetition of a call that the coordinator canceled after one shard's rollback.** Its input may be lost, and the guarantees list that case.
+  The oracle does not check that the input really was lost. In a seed that rolls back only whole clusters, a cancel excuses only a step
+  of a run that was not active in a restored catalog, or that ended before that step.
 
 The recovery timeout grows only with saved calls, so a stall or a repeated call gains no time.

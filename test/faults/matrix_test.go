@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/modelservice"
@@ -20,8 +21,12 @@ type fault struct {
 	options options
 }
 
+// maxFailoverPause bounds the pause in saving after a fault of one server.
+const maxFailoverPause = 5 * time.Second
+
 // buildServerFaults returns one fault for the leader and one for a follower.
 func buildServerFaults(name string, inject func(*harness, *cluster.Process), overrides options) []fault {
+	overrides.maxSavingPause = cmp.Or(overrides.maxSavingPause, maxFailoverPause)
 	return []fault{
 		{name + "_leader", func(h *harness) { inject(h, h.findLeader()) }, overrides},
 		{name + "_follower", func(h *harness) { inject(h, h.findFollower()) }, overrides},

@@ -15,6 +15,8 @@ type callLog struct {
 	calls map[callKey][]*task
 	// lossTimes has the latest time at which a rollback or a rewind removed the record of a step.
 	lossTimes map[runStep]time.Duration
+	// restoredLastSteps has each run's lowest last step in any restored catalog, or 0 if it was not active in one.
+	restoredLastSteps map[world.RunUID]world.Step
 	// unknownWorkers have been in no roster since the last rollback of shard 0. It is replaced, never modified.
 	unknownWorkers []*worker
 }
@@ -43,6 +45,24 @@ func (t *task) hasLostLease() bool {
 // precedesRollback reports whether the step may be saved only in a history that was rolled back, or depend on one.
 func (t *task) precedesRollback() bool {
 	return t.worker.openTimes[t.Generation] <= slices.Max(t.worker.rollbackTimes)
+}
+
+func (t *task) isBeyondRestoredRun() bool {
+	lastStep, isRestored := t.worker.restoredLastSteps[t.Run]
+	return isRestored && t.Step > lastStep
+}
+
+// observeRestoredCatalog follows a rollback of shard 0.
+func (s *Simulation) observeRestoredCatalog() {
+	for _, t := range s.towns {
+		var lastStep world.Step
+		if entry := s.history[0].catalog[t.uid]; entry.IsActive() {
+			lastStep = world.Step(entry.Spec.Steps)
+		}
+		if previous, exists := s.restoredLastSteps[t.uid]; !exists || lastStep < previous {
+			s.restoredLastSteps[t.uid] = lastStep
+		}
+	}
 }
 
 func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
@@ -133,7 +153,7 @@ func (w *worker) observeControls(controls *pb.CoordinatorMessage) {
 	for _, id := range controls.GetCanceledCallIds() {
 		if t := w.tasks[id]; t == nil {
 			fail("misdirected cancel: worker %d never received call %d", w.id, id)
-		} else if t.precedesRollback() {
+		} else if t.precedesRollback() && (w.getPartialRollbackTime() > 0 || t.isBeyondRestoredRun()) {
 			t.isRepeatable = true
 		}
 	}

@@ -105,6 +105,7 @@ func (s *Simulation) restoreHistory(source *snapshot, shard int) {
 	s.history[shard], s.rollbackTimes[shard] = restored, s.now
 	if shard == 0 {
 		s.unknownWorkers = slices.Clone(s.everyWorker)
+		s.observeRestoredCatalog()
 	}
 }
 

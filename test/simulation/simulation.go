@@ -182,6 +182,7 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 	s.history, s.openTimes = newHistory(s.shardCount), map[uint64]time.Duration{}
 	s.rollbackTimes, s.partialRollbackTimes = make([]time.Duration, s.shardCount), make([]time.Duration, s.shardCount)
 	s.callLog = callLog{calls: map[callKey][]*task{}, lossTimes: map[runStep]time.Duration{}}
+	s.restoredLastSteps = map[world.RunUID]world.Step{}
 	s.lastActors, s.minReplicaCount = map[stage]*server{}, fixedServerCount
 	if seed >= firstMembershipSeed && (seed < firstRegionSeed || seed%7 == 0 || s.hasDiskFaults) {
 		s.drawCluster()
