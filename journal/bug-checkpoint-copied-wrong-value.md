@@ -35,3 +35,4 @@ waits for the next scrub. Three optional fields of `ReadPage` and one of the man
 **Tests.** `TestRepair_CheckpointCopiesNoWrongValue`, `TestRepair_CheckpointCopiesNoStoreThatLacksAKey`,
 `TestRepair_NewReplicaCopiesNoValueThatAnotherReplicaContradicts`, `TestRepair_VoterKeepsTheStoreThatADisputedCheckpointReplaces` and the
 fault case `divergent_copy`.
+`TestRepair_CheckpointCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages` is expected to fail.

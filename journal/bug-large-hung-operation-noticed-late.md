@@ -9,3 +9,4 @@
 **Fix.** A directory is removed and timed file by file. A sync cannot be divided, and still gets 1 s for each 8 MiB.
 
 **Test.** `TestTimedFS_ReportsAHungRemovalWithinSeconds`.
+`TestTimedFS_ReportsAHungSyncOfALargeFileWithinSeconds` is expected to fail.

@@ -11,6 +11,6 @@ link, the call started in the first session.
 announces that it reads fragments, so the protocol version is unchanged.
 
 **Cost.** Such a message is copied once more on the server, and twice more on the worker. A link below about 200 kbit/s is still too
-slow for a fragment.
+slow for a fragment, so `TestFragmentThatTakesSecondsToArriveEndsNoSession` is expected to fail.
 
 **Test.** `TestInputThatTakesSecondsToArriveEndsNoSession`.

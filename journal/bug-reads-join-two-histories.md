@@ -33,3 +33,4 @@ While no replica of one shard answers, the records of the other shards get 503 t
 
 `TestMixedHistoriesStayUnreadableWhileAShardIsDown`, `TestAPointReadNeedsOneReplicaOfEveryShard` and
 `TestTheHistoryIDChangesIfAReopenedShardSavesASelectedStepAgain` cover the last two rows. The last row was not reproduced on real processes.
+`TestTheHistoryIDChangesBeforeShardZeroListsAReopening` is expected to fail.

@@ -32,7 +32,7 @@ makes that comparison.
 `TestFormat3StoreOpensWholeAndEqualsAReplicaWithChecksums`, `TestDecodeValue_TakesNoDamagedHeaderForAValueOfAnEarlierFormat`,
 `TestAReadOmitsNoMessageThatASecondReplicaHas` and `TestReplicaWithoutAKeyOfTheMessageIndexOmitsNoMessage`.
 
-`TestDecodeValue_RefusesAChangedValueOfAnEarlierFormat` is expected to fail.
+`TestDecodeValue_RefusesAChangedValueOfAnEarlierFormat` and `TestAReadOmitsNoMessageWhileTheOtherReplicasAreSilent` are expected to fail.
 
 **Measured on an idle machine.** `outstep bench examples/festival.yaml --steps 30 --time-scale 0` on 32 cores, alternating: 68348cc5 took 7.27, 6.99
 and 7.00 s. bfb524d8, which has this fix and many others, took 7.13, 7.29 and 7.25 s. In a later comparison, four runs of 68348cc5 took 6.78 to 6.89 s, and

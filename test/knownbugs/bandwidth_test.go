@@ -18,9 +18,10 @@ import (
 	"outstep/test/fixtures/longtest"
 )
 
-func TestInputThatTakesSecondsToArriveEndsNoSession(t *testing.T) {
+// sendLargeInput returns the worker's log once a call has started or its session has ended.
+func sendLargeInput(t *testing.T, transferSeconds int64) string {
 	longtest.SkipIfShort(t)
-	const agentCount, publicBytes, transferSeconds = 400, 1000, 8
+	const agentCount, publicBytes = 400, 1000
 	c, model := startCluster(t), startModel(t, respondRandomly)
 	worker, agents := c.Workers[0], buildAgents(agentCount, object{"x": 0})
 	for _, agent := range agents {
@@ -31,7 +32,16 @@ func TestInputThatTakesSecondsToArriveEndsNoSession(t *testing.T) {
 	c.WaitUntil("a call starts or the session ends", func() bool {
 		return model.callCount.Load() > 0 || strings.Contains(worker.ReadLog(), "session ended")
 	})
-	require.NotContains(t, worker.ReadLog(), "session ended")
+	return worker.ReadLog()
+}
+
+func TestInputThatTakesSecondsToArriveEndsNoSession(t *testing.T) {
+	require.NotContains(t, sendLargeInput(t, 8), "session ended")
+}
+
+func TestFragmentThatTakesSecondsToArriveEndsNoSession(t *testing.T) {
+	log := sendLargeInput(t, 100)
+	require.NotContains(knownbug.ExpectFailure(t), log, "session ended")
 }
 
 func TestInboxThatTakesLongerThanTheFetchTimeoutArrives(t *testing.T) {

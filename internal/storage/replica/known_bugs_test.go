@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/knownbug"
+	"outstep/test/fixtures/longtest"
+)
+
+func TestRepair_CheckpointCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	c := stopWithLaggingNode(t)
+	c.editFirstRecord(deleteRecord)
+	c.refusesPages.Store(true)
+	c.start(1, 2, 3)
+	c.network.waitUntil("all are ready", func() bool { return c.hosts[2].IsReady() && c.hosts[3].IsReady() })
+	require.True(knownbug.ExpectFailure(t), c.isReadable(2, 0, 0), "node 2 has lost its copy of the record")
+}
+
+func TestTimedFS_ReportsAHungSyncOfALargeFileWithinSeconds(t *testing.T) {
+	var monitor diskMonitor
+	hungFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync {
+			monitor.timer.AdvanceClock(3 * time.Second)
+		}
+		return nil
+	}))
+	file, err := timedFS{hungFS, &monitor}.Create("large", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(make([]byte, 32<<20))
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+	require.NotZero(knownbug.ExpectFailure(t), monitor.getDelays())
+}
