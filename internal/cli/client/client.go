@@ -121,6 +121,9 @@ type request struct {
 type permanentError struct{ error }
 
 func (client *Client) sendRequest(ctx context.Context, request *request) error {
+	if client.follower != nil {
+		client.follower.waitForClusterID(ctx) // The same answers show which servers are removed.
+	}
 	deadline, inactivityTimeout := time.Now().Add(client.Timeout), client.inactivityTimeout
 	backoff, failures := routing.NewRequestBackoff(), map[string]error{}
 	// attempted has the servers of the current round. The list is read anew for each attempt, since a stream may

@@ -90,6 +90,9 @@ func (follower *serverFollower) updateServers(ctx context.Context) {
 			follower.isPolled[address] = true
 			go follower.pollServer(ctx, address)
 		}
+		if follower.directory.IsRemoved(address) {
+			continue
+		}
 		if follower.directory.IsUsable(address) {
 			usable = append(usable, address)
 		} else if index < len(follower.client.givenServers) {

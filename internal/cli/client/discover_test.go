@@ -68,3 +68,23 @@ func TestTheHealthOfAServerThatIsCutOffIsNotFinal(t *testing.T) {
 		require.Equal(t, expected, health.Status)
 	}
 }
+
+func TestARequestAvoidsAServerThatAnotherHasRemoved(t *testing.T) {
+	newHandler := func(list api.ServerList, serveRun http.HandlerFunc) http.HandlerFunc {
+		return func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == serverListPath {
+				_ = json.MarshalWrite(writer, list)
+			} else {
+				serveRun(writer, request)
+			}
+		}
+	}
+	removed := api.ServerList{ServerID: 1, ClusterID: 7, Servers: []api.ServerAddress{{ID: 1, Address: "localhost:1"}}}
+	survivor := api.ServerList{ServerID: 2, ClusterID: 7, FormerAddresses: []string{"localhost:1"}}
+	client := newTestClient(t,
+		newHandler(removed, newRefusingHandler(api.CodeNotFound, new(atomic.Int64))), newHandler(survivor, serveStatus))
+	client.FollowServers(t.Context())
+	require.Eventually(t, func() bool { return len(client.getServers()) == 1 }, time.Minute, time.Millisecond)
+	_, err := client.GetRun(t.Context(), testRun)
+	require.NoError(t, err)
+}

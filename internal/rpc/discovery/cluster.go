@@ -16,6 +16,26 @@ func (directory *Directory) IsUsable(address string) bool {
 	return list != nil && list.ClusterID == directory.clusterID
 }
 
+// IsRemoved reports whether another answering server has removed the one at address, which has not heard of that.
+// A majority that a recovery has removed continues an old history until then. Earlier answers do not count, since the
+// cluster may have been restored to a time before the removal.
+func (directory *Directory) IsRemoved(address string) bool {
+	list := directory.lists[address]
+	for _, other := range directory.lists {
+		if list != nil && hasRemovedSender(other, list) && !hasRemovedSender(list, other) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasRemovedSender reports whether list has the sender of other as removed. A former address may have a new owner.
+func hasRemovedSender(list, other *api.ServerList) bool {
+	address := findAddress(other, other.ServerID)
+	return list.ClusterID == other.ClusterID && address != "" &&
+		slices.Contains(list.FormerAddresses, address) && !slices.Contains(other.FormerAddresses, address)
+}
+
 // HasTriedAll reports whether each given address has answered or failed.
 func (directory *Directory) HasTriedAll() bool {
 	return !slices.Contains(slices.Collect(maps.Values(directory.given)), nil)

@@ -83,3 +83,22 @@ func TestALeftoverServerWithoutAQuorumTakesNoProcess(t *testing.T) {
 		require.EqualValues(t, testClusterID, directory.GetClusterID(), "during an outage")
 	}
 }
+
+func TestAServerCountsAsRemovedOnlyWhileAnotherListsItsRemoval(t *testing.T) {
+	directory := NewDirectory([]string{"a:1", "b:1"}, transport.Security{})
+	survivor := buildList(1, 2, "a:1", "", "c:1")
+	survivor.FormerAddresses = []string{"b:1"}
+	directory.AddList("a:1", survivor)
+	directory.AddList("b:1", buildList(2, 9, "a:1", "b:1"))
+	require.True(t, directory.IsRemoved("b:1"))
+	require.False(t, directory.IsRemoved("a:1"))
+	require.Equal(t, []string{"c:1"}, directory.ListLearned())
+	directory.RecordFailure("a:1")
+	require.False(t, directory.IsRemoved("b:1"), "the cluster may have been restored")
+
+	directory.AddList("a:1", survivor)
+	successor := buildList(4, 3, "a:1", "", "c:1", "b:1")
+	successor.FormerAddresses = survivor.FormerAddresses
+	directory.AddList("b:1", successor)
+	require.False(t, directory.IsRemoved("b:1"), "a new id has the address")
+}

@@ -86,7 +86,7 @@ func (directory *Directory) AddList(address string, list *api.ServerList) {
 // mergeList adds the servers that address has listed, if they are those of the chosen cluster.
 func (directory *Directory) mergeList(address string) {
 	list := directory.lists[address]
-	if list.ClusterID == 0 || list.ClusterID != directory.clusterID {
+	if list.ClusterID == 0 || list.ClusterID != directory.clusterID || directory.IsRemoved(address) {
 		return
 	}
 	directory.hasSeenLeader = directory.hasSeenLeader || list.HasLeader

@@ -62,6 +62,7 @@ func (tables *watchedTables) applyClusterChoice() {
 	}
 	for _, watch := range tables.watches {
 		isForeign := watch.table != nil && watch.table.GetClusterId() != clusterID
+		watch.isIgnored = isForeign || tables.directory.IsRemoved(watch.server.address)
 		if isForeign || hasSwitched {
 			watch.server.nodeID.Store(0) // No path leads through a server without an id.
 			watch.server.failLinks(errOtherCluster)

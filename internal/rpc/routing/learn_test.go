@@ -104,3 +104,16 @@ func TestNodeConnection_FollowsTheChangesOfPeers(t *testing.T) {
 	require.NoError(t, peers.SetAddresses(nil))
 	require.Equal(t, codes.Unavailable, callNode())
 }
+
+func TestFollowLeader_IgnoresTheHigherTermOfARemovedServer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2)
+	cluster.listServers([]uint64{1, 2}, 7, 5, 2, 1, 2)
+	links := cluster.startWorker(1, 2)
+	receiveLink(t, links, 2, false)
+	cluster.nodes[1].setTable(&pb.Routing{
+		NodeId: 1, ClusterId: 7, MapVersion: 2, Shards: []*pb.ShardRoute{{Leader: 1, Term: 3}},
+		FormerAddresses: []string{cluster.getProxy(workerID, 2).Address},
+	})
+	receiveLink(t, links, 1, false)
+}

@@ -59,6 +59,8 @@ type tableWatch struct {
 
 	// Guarded by watchedTables.mutex.
 	table *pb.Routing
+	// isIgnored holds for the table of another cluster or of a removed server.
+	isIgnored bool
 	// endStream is set whenever table is not nil.
 	endStream context.CancelFunc
 	// loggedClusterID is the last other cluster that was found at this address.
@@ -99,7 +101,7 @@ func (tables *watchedTables) getVoters(shard int) []uint64 {
 // findNewestRoute requires the mutex. It returns nil if no table names a leader.
 func (tables *watchedTables) findNewestRoute(shard int) (newest *pb.ShardRoute) {
 	for _, watch := range tables.watches {
-		if watch.table.GetClusterId() != tables.clusterID.Load() {
+		if watch.isIgnored {
 			continue
 		}
 		newest = chooseNewerRoute(newest, getRoute(watch.table, shard))

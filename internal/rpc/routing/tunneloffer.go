@@ -49,7 +49,7 @@ func (tables *watchedTables) findLeaderWatch(shard int) (relay *tableWatch) {
 	leader := tables.findNewestRoute(shard).GetLeader()
 	for _, watch := range tables.watches {
 		switch {
-		case leader == 0 || watch.table == nil || watch.table.GetClusterId() != tables.clusterID.Load():
+		case leader == 0 || watch.table == nil || watch.isIgnored:
 		case watch.server.nodeID.Load() == leader:
 			return watch
 		case relay == nil && getRoute(watch.table, shard).GetLeader() == leader:
