@@ -156,7 +156,9 @@ type ClusterMap struct {
 	// Indexed by shard.
 	Shards []*ShardPlacement `protobuf:"bytes,8,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Grows with each MembershipChange that has expected_request_count, even one that changes nothing else.
-	RequestCount  uint64 `protobuf:"varint,9,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	RequestCount uint64 `protobuf:"varint,9,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// Drawn at random by the latest recovery, so it differs between recoveries of two copies of the same directories.
+	RecoveryId    uint64 `protobuf:"fixed64,10,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,13 @@ func (x *ClusterMap) GetShards() []*ShardPlacement {
 func (x *ClusterMap) GetRequestCount() uint64 {
 	if x != nil {
 		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetRecoveryId() uint64 {
+	if x != nil {
+		return x.RecoveryId
 	}
 	return 0
 }
@@ -942,7 +951,7 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\x05R\n" +
 	"shardCount\x12#\n" +
-	"\rreplica_count\x18\x03 \x01(\x05R\freplicaCount\"\xee\x02\n" +
+	"\rreplica_count\x18\x03 \x01(\x05R\freplicaCount\"\x8f\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -954,7 +963,10 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\rreplica_count\x18\x06 \x01(\x05R\freplicaCount\x12,\n" +
 	"\aservers\x18\a \x03(\v2\x12.outstep.v1.ServerR\aservers\x122\n" +
 	"\x06shards\x18\b \x03(\v2\x1a.outstep.v1.ShardPlacementR\x06shards\x12#\n" +
-	"\rrequest_count\x18\t \x01(\x04R\frequestCount\"\x0f\n" +
+	"\rrequest_count\x18\t \x01(\x04R\frequestCount\x12\x1f\n" +
+	"\vrecovery_id\x18\n" +
+	" \x01(\x06R\n" +
+	"recoveryId\"\x0f\n" +
 	"\rUnusedCatalog\"\xf9\x01\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +

@@ -132,8 +132,10 @@ type NodeReport struct {
 	RelocatedSurvivorIds []uint64 `protobuf:"varint,17,rep,packed,name=relocated_survivor_ids,json=relocatedSurvivorIds,proto3" json:"relocated_survivor_ids,omitempty"`
 	// As in NodeRecord. A sender without a map waits for these servers instead of creating a cluster.
 	EarlierServerIds []uint64 `protobuf:"varint,18,rep,packed,name=earlier_server_ids,json=earlierServerIds,proto3" json:"earlier_server_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in NodeRecord.
+	CopyRecoveryIds []uint64 `protobuf:"fixed64,19,rep,packed,name=copy_recovery_ids,json=copyRecoveryIds,proto3" json:"copy_recovery_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -264,6 +266,13 @@ func (x *NodeReport) GetEarlierServerIds() []uint64 {
 	return nil
 }
 
+func (x *NodeReport) GetCopyRecoveryIds() []uint64 {
+	if x != nil {
+		return x.CopyRecoveryIds
+	}
+	return nil
+}
+
 // OlderCluster describes a cluster that had the founders of this one as its servers.
 type OlderCluster struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -346,8 +355,10 @@ type NodeRecord struct {
 	RelocatedSurvivorIds []uint64 `protobuf:"varint,8,rep,packed,name=relocated_survivor_ids,json=relocatedSurvivorIds,proto3" json:"relocated_survivor_ids,omitempty"`
 	// The servers, outside the map, of another cluster to which this one's founders may have belonged. Ascending.
 	EarlierServerIds []uint64 `protobuf:"varint,9,rep,packed,name=earlier_server_ids,json=earlierServerIds,proto3" json:"earlier_server_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The ClusterMap.recovery_id of each recovery that is proven to have run on a copy of this cluster.
+	CopyRecoveryIds []uint64 `protobuf:"fixed64,10,rep,packed,name=copy_recovery_ids,json=copyRecoveryIds,proto3" json:"copy_recovery_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -443,6 +454,13 @@ func (x *NodeRecord) GetEarlierServerIds() []uint64 {
 	return nil
 }
 
+func (x *NodeRecord) GetCopyRecoveryIds() []uint64 {
+	if x != nil {
+		return x.CopyRecoveryIds
+	}
+	return nil
+}
+
 var File_outstep_v1_node_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_node_proto_rawDesc = "" +
@@ -454,7 +472,7 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\x05R\x05shard\x12\x18\n" +
-	"\apadding\x18\a \x01(\fR\apaddingJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xad\x06\n" +
+	"\apadding\x18\a \x01(\fR\apaddingJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xd9\x06\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
 	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +
@@ -472,7 +490,8 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\foutsider_ids\x18\x0f \x03(\x04R\voutsiderIds\x12$\n" +
 	"\x0estale_node_ids\x18\x10 \x03(\x04R\fstaleNodeIds\x124\n" +
 	"\x16relocated_survivor_ids\x18\x11 \x03(\x04R\x14relocatedSurvivorIds\x12,\n" +
-	"\x12earlier_server_ids\x18\x12 \x03(\x04R\x10earlierServerIds\x1aQ\n" +
+	"\x12earlier_server_ids\x18\x12 \x03(\x04R\x10earlierServerIds\x12*\n" +
+	"\x11copy_recovery_ids\x18\x13 \x03(\x06R\x0fcopyRecoveryIds\x1aQ\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.ShardRouteR\x05value:\x028\x01\x1a<\n" +
@@ -484,7 +503,7 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\x03 \x01(\bR\thasLeader\"\x80\x03\n" +
+	"has_leader\x18\x03 \x01(\bR\thasLeader\"\xac\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x121\n" +
@@ -497,7 +516,9 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"is_founder\x18\a \x01(\bR\tisFounder\x124\n" +
 	"\x16relocated_survivor_ids\x18\b \x03(\x04R\x14relocatedSurvivorIds\x12,\n" +
-	"\x12earlier_server_ids\x18\t \x03(\x04R\x10earlierServerIdsB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x12earlier_server_ids\x18\t \x03(\x04R\x10earlierServerIds\x12*\n" +
+	"\x11copy_recovery_ids\x18\n" +
+	" \x03(\x06R\x0fcopyRecoveryIdsB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_node_proto_rawDescOnce sync.Once

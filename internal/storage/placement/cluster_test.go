@@ -174,6 +174,7 @@ func (c *testCluster) updateNode(id uint64, ids []uint64) {
 	node.record = &pb.NodeRecord{
 		NodeId: id, Map: report.Map, BootstrappedShards: report.BootstrappedShards, IsFounder: report.IsFounder,
 		RelocatedSurvivorIds: report.RelocatedSurvivorIds, EarlierServerIds: report.EarlierServerIds,
+		CopyRecoveryIds: report.CopyRecoveryIds,
 	}
 }
 

@@ -47,7 +47,7 @@ type Config struct {
 	FoundingDelay time.Duration
 	// HasReplicas keeps the server from creating a cluster. Its replicas belong to one, even if the map is lost.
 	HasReplicas bool
-	// NewClusterID is random, not 0, and new at each start. It becomes the id of a cluster that this server creates.
+	// NewClusterID is random, not 0, and new at each start. It identifies this server's foundings and recoveries.
 	NewClusterID uint64
 	// LeftClusterID, unless 0, is the cluster that this process has left with ErrRejoin. It neither joins that cluster
 	// again, through a server that has yet to leave, nor creates another.
@@ -126,6 +126,8 @@ type Core struct {
 	mayLackReplicas  bool
 
 	relocatedRecovery relocatedRecovery
+	// copyRecoveryIDs is as in pb.NodeRecord.
+	copyRecoveryIDs []uint64
 
 	// reports has the valid report of each peer, and this server's own as of the last Update.
 	reports map[uint64]*pb.NodeReport
@@ -151,7 +153,7 @@ func New(config Config, record *pb.NodeRecord) (*Core, error) {
 
 		earlierServerIDs: record.GetEarlierServerIds(), mayLackReplicas: record.GetMap() == nil,
 	}
-	c.relocatedRecovery.survivorIDs = record.GetRelocatedSurvivorIds()
+	c.relocatedRecovery.survivorIDs, c.copyRecoveryIDs = record.GetRelocatedSurvivorIds(), record.GetCopyRecoveryIds()
 	if c.clusterMap == nil && record.GetLayout() != nil {
 		c.clusterMap = c.migrateLayout(record.Layout)
 	}
@@ -196,6 +198,7 @@ func (c *Core) Update(input Input) *State {
 	state.MayLackReplicas = c.mayLackReplicas
 	c.updateSupersession(state, input.HoldsRun, elapsed)
 	c.applyRelocatedRecovery(state)
+	own.CopyRecoveryIds = c.copyRecoveryIDs
 	return state
 }
 

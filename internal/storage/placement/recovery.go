@@ -26,6 +26,7 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 	}
 	next := newSuccessor(c.clusterMap)
 	next.RecoveryCount++
+	next.RecoveryId = c.config.NewClusterID + next.RecoveryCount
 	for _, id := range request.LostIds {
 		if index, exists := slices.BinarySearchFunc(next.Servers, id, compareServerID); !exists {
 			next.Servers = slices.Insert(next.Servers, index, &pb.Server{Id: id, Address: c.config.Addresses[id]})
@@ -113,14 +114,18 @@ func (c *Core) isRemovalFinal(id uint64) bool {
 	mayHaveOlderMap := func(server *pb.Server) bool {
 		return !c.hasCurrentMap(server.Id) && (c.isUp(server.Id) || c.liveness[server.Id].downtime < ReportTimeout)
 	}
-	informedCount := 0
+	informedCount, uninformedCount := 0, 0
 	for _, server := range c.clusterMap.Servers {
-		if isActive(server) && c.hasCurrentMap(server.Id) {
+		switch {
+		case !isActive(server):
+		case c.hasCurrentMap(server.Id):
 			informedCount++
+		case !IsPending(c.clusterMap, server.Id):
+			uninformedCount++
 		}
 	}
 	return !slices.ContainsFunc(listMembers(c.clusterMap), mayHaveOlderMap) &&
-		(c.hasCurrentMap(id) || 2*informedCount > countActiveServers(c.clusterMap))
+		(c.hasCurrentMap(id) || informedCount > uninformedCount)
 }
 
 // hasCurrentMap reports whether the server is known to have this one's map, from its own report or a third server's.

@@ -91,3 +91,11 @@ func TestCore_RecoverCluster_RefusesAServerWhoseRemovalAWorkerRemembers(t *testi
 	_, err = core.RecoverCluster(request)
 	require.ErrorContains(t, err, "a worker reports that node 4 was removed")
 }
+
+func TestPlanner_AServerThatNeverStartedDelaysNoRemoval(t *testing.T) {
+	c := startCluster(t, 3, 1, 3)
+	require.NoError(t, c.commitMap(makeAddition(4, 5, 6, 7)))
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{4}}))
+	c.advanceTime(stableUptime)
+	require.False(t, IsMember(c.stored, 4))
+}

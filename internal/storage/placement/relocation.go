@@ -68,7 +68,7 @@ func (c *Core) isRecoveredCopy(clusterMap *pb.ClusterMap) bool {
 
 // getRecoveryAddress returns the address at which a node took part in a recovery that the local map lacks, or "".
 func (c *Core) getRecoveryAddress(recovered *pb.ClusterMap, id uint64) string {
-	if recovered.GetRecoveryCount() <= c.clusterMap.GetRecoveryCount() {
+	if c.getRecoveryID(recovered) == 0 {
 		return ""
 	}
 	return findServer(recovered, id).GetRecoveryAddress()
@@ -83,8 +83,25 @@ type relocatedRecovery struct {
 	// recovered is the map in the latest notice to this process, or nil.
 	recovered                           *pb.ClusterMap
 	firstNoticeUptime, lastNoticeUptime time.Duration
-	// original, unless nil, was heard in this cluster. This process ignores the notices of a copy of it.
-	original *pb.Server
+	// originalID, unless 0, is a survivor whose original this process has heard.
+	originalID uint64
+}
+
+// getRecoveryID returns the id of a recovery that the local map lacks. It is 0 if a decommission caused the notice.
+func (c *Core) getRecoveryID(recovered *pb.ClusterMap) uint64 {
+	if recovered.GetRecoveryCount() <= c.clusterMap.GetRecoveryCount() {
+		return 0
+	}
+	return recovered.RecoveryId
+}
+
+// isProvenCopy reports whether an earlier proof covers this map. That of one recovery does not cover another, since a
+// real one may follow a rehearsal at the same addresses.
+func (c *Core) isProvenCopy(recovered *pb.ClusterMap) bool {
+	if recoveryID := c.getRecoveryID(recovered); recoveryID != 0 {
+		return slices.Contains(c.copyRecoveryIDs, recoveryID)
+	}
+	return IsMember(recovered, c.relocatedRecovery.originalID)
 }
 
 // recordRelocatedRecovery omits the survivors that are no members here, since this server could never hear them.
@@ -96,8 +113,7 @@ func (c *Core) recordRelocatedRecovery(recovered *pb.ClusterMap) {
 			survivorIDs = append(survivorIDs, survivor.Id)
 		}
 	}
-	if original := recovery.original; len(survivorIDs) == 0 || slices.Contains(survivorIDs, original.GetId()) &&
-		c.getRecoveryAddress(recovered, original.Id) != original.Address {
+	if len(survivorIDs) == 0 || c.isProvenCopy(recovered) {
 		return
 	}
 	if recovery.recovered == nil {
@@ -115,7 +131,10 @@ func (c *Core) applyRelocatedRecovery(state *State) {
 	for _, id := range recovery.survivorIDs {
 		address := c.getServerReport(id).GetAddress()
 		if c.isUp(id) && address != "" && address != c.getRecoveryAddress(recovery.recovered, id) {
-			c.relocatedRecovery = relocatedRecovery{original: &pb.Server{Id: id, Address: address}}
+			if recoveryID := c.getRecoveryID(recovery.recovered); recoveryID != 0 {
+				c.copyRecoveryIDs = sortUnion(c.copyRecoveryIDs, []uint64{recoveryID})
+			}
+			c.relocatedRecovery = relocatedRecovery{originalID: id}
 			return
 		}
 	}

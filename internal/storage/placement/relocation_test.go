@@ -207,3 +207,31 @@ func TestAServerThatMovedSurvivorsRemovedExitsButCanStartAgain(t *testing.T) {
 	require.NoError(t, c.nodes[3].state.Err)
 	require.Error(t, c.nodes[3].state.Refusal)
 }
+
+func TestTheProofOfACopyOutlastsARestartButNotAnotherRecovery(t *testing.T) {
+	c := startCluster(t, 5, 1, 5)
+	recoverCopy := func() *pb.NodeReport {
+		copied := &testCluster{t: t, nodes: map[uint64]*testNode{3: {}, 4: {}, 5: {}}, isCut: c.isCut}
+		copied.groups = []*testGroup{{voters: listNodeIDs(5)}}
+		for _, id := range listNodeIDs(2) {
+			copied.nodes[id] = new(*c.nodes[id])
+			copied.nodes[id].config.Addresses = map[uint64]string{1: "copy-1:7000", 2: "copy-2:7000"}
+			copied.startNodes(id)
+		}
+		copied.advanceTime(stableUptime)
+		_, err := copied.nodes[1].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{3, 4, 5}})
+		require.NoError(t, err)
+		return copied.nodes[1].core.Update(Input{}).Report
+	}
+	sendNotice := func(notice *pb.NodeReport) (refusal error) {
+		c.nodes[3].core.HandleRemovalNotice(1, notice)
+		c.advanceTime(ReportTimeout)
+		return c.nodes[3].state.Refusal
+	}
+	notice := recoverCopy()
+	require.NoError(t, sendNotice(notice))
+	c.stopNodes(1, 2)
+	c.startNodes(3, 4, 5)
+	require.NoError(t, sendNotice(notice))
+	require.Error(t, sendNotice(recoverCopy()))
+}

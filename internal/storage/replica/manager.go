@@ -70,8 +70,9 @@ func (m *groupManager[M]) updateRecord(report *pb.NodeReport) bool {
 	hasChanged := m.record.Map != report.Map ||
 		!slices.Equal(m.record.BootstrappedShards, report.BootstrappedShards) ||
 		!slices.Equal(m.record.RelocatedSurvivorIds, report.RelocatedSurvivorIds) ||
+		!slices.Equal(m.record.CopyRecoveryIds, report.CopyRecoveryIds) ||
 		report.Map != nil && !slices.Equal(m.record.EarlierServerIds, report.EarlierServerIds)
-	m.record.RelocatedSurvivorIds = report.RelocatedSurvivorIds
+	m.record.RelocatedSurvivorIds, m.record.CopyRecoveryIds = report.RelocatedSurvivorIds, report.CopyRecoveryIds
 	if report.Map != nil { // An empty server may still join the cluster of those servers.
 		m.record.EarlierServerIds = report.EarlierServerIds
 	}
