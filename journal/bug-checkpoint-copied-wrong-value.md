@@ -36,3 +36,6 @@ waits for the next scrub. Three optional fields of `ReadPage` and one of the man
 `TestRepair_NewReplicaCopiesNoValueThatAnotherReplicaContradicts`, `TestRepair_VoterKeepsTheStoreThatADisputedCheckpointReplaces` and the
 fault case `divergent_copy`.
 `TestRepair_CheckpointCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages` is expected to fail.
+
+**Still open.** A model tester of this fix changed a leader's value of an earlier format, and erased a follower. The exception for a shard that lacks
+a voter let the follower copy the wrong value, and a later scrub reported the correct replica as corrupt. No test shows that yet.
