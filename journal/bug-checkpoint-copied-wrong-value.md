@@ -25,6 +25,10 @@ then never got a copy. A shard that lacks a live voter now gets one once the scr
 
 **Rejected.** A check of the store against itself would find missing keys without a peer, but no wrong value.
 
+**Still open.** A model tester of this fix gave the leader a wrong value of an earlier format, and emptied another disk. The background scrub
+reported the conflict within 3 s, so the empty server copied the wrong value without an operator. The status stayed degraded and nothing was
+rebuilt, but `cluster scrub` called the only correct replica corrupt. No test shows this yet.
+
 **Limits.** A replica that is down, or silent for 2 s, is not compared, nor for a voter one that takes over 20 ms a page.
 Metadata is compared only at equal log indexes.
 
