@@ -132,8 +132,10 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [Calls started after a pause had returned, if only the server saw the connection close](bug-call-after-pause.md)
 - [Calls reached an endpoint that rejected all of them during its Retry-After](bug-calls-during-retry-after.md)
 - [Hedging passed an estimated budget and the usage rate](bug-canceled-calls-were-underpriced.md)
+- [Occasional invalid replies repeated calls at equal URLs](bug-chance-restarted-reply-chains.md)
 - [Many cheap calls admitted a full window of expensive ones](bug-cheap-calls-admitted-expensive-ones.md)
 - [New replicas copied a wrong value before a scrub had found it](bug-checkpoint-copied-wrong-value.md)
+- [A checkpoint from before a founding blocked the repair of a replica](bug-checkpoint-outlived-a-founding.md)
 - [A repeated, delayed or abandoned control request overrode a later one](bug-control-requests-had-no-order.md)
 - [A second corruption that a restart found raised no alert](bug-corruption-at-restart-raised-no-alert.md)
 - [A crash-looping server canceled its own healing at every start](bug-crash-loop-canceled-healing.md)
@@ -146,11 +148,13 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [The dashboard showed an old status as current](bug-dashboard-showed-an-old-status.md)
 - [The dashboard showed one agent's values under another's name](bug-dashboard-showed-another-agents-values.md)
 - [One dead model URL stopped a crowd although another was healthy](bug-dead-url-stops-crowd.md)
+- [A decommission on a copy of a cluster removed a server of the original](bug-decommission-on-a-copy.md)
 - [A repeated delete removed the next run of that name](bug-deletion-forgets-request-ids.md)
 - [A deposed leader defeated the evidence of a rollback](bug-deposed-leader-defeated-evidence.md)
 - [A fork without idle steps showed a destination that was reached](bug-destination-in-fork-without-idle-steps.md)
 - [Pages of the documentation contradicted each other](bug-documents-contradicted-each-other.md)
 - [An object under "First draft:" was saved as the action](bug-draft-saved-as-action.md)
+- [A round of a checkpoint could read the whole store again](bug-each-round-read-the-whole-store.md)
 - [Echoed credentials reached records, the status and backups](bug-echoed-credentials.md)
 - [An echoed key that followed ';' in a URL was saved](bug-echoed-key-after-semicolon.md)
 - [An edit of counters without an id added an agent](bug-edit-without-id-added-an-agent.md)
@@ -162,15 +166,17 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [An export reported a rewind that did not happen](bug-export-reports-false-rewind.md)
 - [An export to /dev/fd/1 replaced the file to which the shell was appending](bug-export-to-descriptor-replaced-file.md)
 - [Two exports of a stopped data directory deadlocked](bug-exports-deadlock.md)
+- [Extending one run charged saved calls of the others at their maximum](bug-extension-lost-reported-costs.md)
 - [A run that failed at a shared URL nearly stopped the others](bug-failing-run-slowed-others.md)
 - [A failover made replies without usage free](bug-failover-made-replies-free.md)
 - [A billed failure that reported another usage name was free](bug-failure-with-other-usage-was-free.md)
 - [The fault checkers accepted histories that break promises](bug-fault-checker-exemptions.md)
+- [A faulty read at a start overwrote the intact last frame of the log](bug-faulty-read-overwrote-last-frame.md)
 - [Three rejected steps stopped a slow run for good](bug-few-rejected-steps-renewed-a-ban.md)
 - [`--replicas 5` needed five peers even to join a cluster](bug-five-replicas-needed-five-peers.md)
 - [A flipped bit in the last log frame was taken for a torn write](bug-flipped-last-frame-taken-for-a-torn-write.md)
 - [An existing fork accepted another origin, and refused its own after that id was reused](bug-fork-accepts-other-origin.md)
-- [A fork of a fork cannot undo a wake](bug-fork-cannot-undo-wake.md)
+- [A fork of a fork could not undo a wake](bug-fork-cannot-undo-wake.md)
 - [A fork answered zero for totals that it did not have](bug-fork-totals-are-zero.md)
 - [A stale server and two empty disks founded an old history](bug-founding-from-a-stale-map.md)
 - [Garbage doubled the memory of a worker with large records](bug-garbage-doubled-large-records.md)
@@ -182,12 +188,14 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [Initial memories beyond max_memories were silently dropped](bug-initial-memories-dropped.md)
 - [input printed a body that was never sent](bug-input-of-openai-run.md)
 - [An interrupted delete took effect after a later command had succeeded](bug-interrupted-delete-overtaken.md)
+- [A bug in the agents' code cost up to seven times as many calls before the pause](bug-invalid-replies-delayed-the-pause.md)
 - [A key after # or ; in a model URL was stored and served](bug-key-after-separator.md)
 - [A key in the path or host of a model URL is stored](bug-key-in-url-path.md)
 - [A keyed edit that repeated its id was refused](bug-keyed-edit-with-an-id-was-refused.md)
 - [A killed Slurm job loses the steps since its last backup](bug-killed-slurm-job-loses-steps.md)
 - [A lagging replica served a fork without most of its carried messages](bug-lagging-replica-omits-carried-messages.md)
 - [A hung large file operation is noticed late](bug-large-hung-operation-noticed-late.md)
+- [A full inbox never reached a worker on a slow link](bug-large-inbox-never-arrived.md)
 - [A large input on a slow link ends a worker's session](bug-large-input-ends-session.md)
 - [The only worker stayed suspended](bug-last-worker-stays-suspended.md)
 - [A leader that received only small packets stopped every run](bug-leader-received-only-small-packets.md)
@@ -244,19 +252,23 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A worker that had once failed was never tried again](bug-recovered-worker-unused.md)
 - [`cluster recover` excluded servers that held later steps](bug-recovery-excluded-servers-with-later-steps.md)
 - [`cluster recover` on a copy of a cluster removed servers from the original](bug-recovery-of-a-copy-removed-original-servers.md)
-- [A recovery undoes a decommission that no survivor has heard of](bug-recovery-undoes-a-decommission.md)
+- [A recovery undid a decommission that no survivor had heard of](bug-recovery-undoes-a-decommission.md)
 - [Redaction changed the error that a retry reads](bug-redaction-changed-retries.md)
+- [A Slurm job whose scenario was refused forfeited the budget](bug-refused-slurm-job-forfeited-budget.md)
 - [A faulty server's replies changed the prompts and seeds at a working one](bug-rejected-replies-outlived-their-server.md)
 - [A step that was always rejected no longer paused the run after a failover](bug-rejected-step-after-failover.md)
 - [A relay that knew no leader held its workers' records forever](bug-relay-without-leader.md)
 - [Commands, workers and servers of different releases ignored each other's new fields](bug-releases-ignore-new-fields.md)
 - [Removed servers that booted again served an old history](bug-removed-servers-served-an-old-history.md)
 - [A replica that was repaired from a wrong peer helped to outvote the correct one](bug-repair-outvotes-correct-replica.md)
+- [A replaced server was ready before its replicas were rebuilt](bug-replaced-server-was-ready-early.md)
 - [verify --rerun reported a correct record as different after a model change](bug-rerun-before-model-change.md)
+- [`verify --rerun` failed for a step that had needed a seventh reply](bug-rerun-ended-a-long-chain.md)
 - [verify --rerun ignored calls_per_endpoint](bug-rerun-ignores-endpoint-limit.md)
 - [`verify --rerun` passed a usage budget by up to 63 calls](bug-rerun-passed-budget.md)
 - [A reset worker connection let a run exceed its limits on concurrent calls](bug-reset-connection-exceeded-limits.md)
 - [A restart forgot that a store was invalid or damaged](bug-restart-forgets-corruption.md)
+- [A recovered copy stopped the original's majority after a restart](bug-restart-forgot-a-proven-copy.md)
 - [A restore forgets what the run spent after its backup](bug-restore-forgets-spending.md)
 - [A replica whose files were restored from an older copy still voted](bug-restored-log-voted.md)
 - [A resubmission silently removed two limits](bug-resubmission-drops-limits.md)
@@ -297,9 +309,11 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [Uploads through a frozen server blocked every large submission and restore](bug-stalled-uploads-kept-their-permits.md)
 - [A brief read error at startup halted an intact store until the next restart](bug-startup-read-error-halts-store.md)
 - [A worker that lacked CPU time lost its session, and its calls were repeated](bug-starved-worker-lost-its-calls.md)
+- [A status joined a pause with the clocks after the resume](bug-status-joined-pause-with-later-clocks.md)
 - [An exception that mentioned insufficient_funds counted as a spent quota](bug-step-error-taken-for-quota.md)
 - [An intact record store was discarded because its log was shorter](bug-store-discarded-for-a-shorter-log.md)
 - [One worker's stuck id lookup blocked the completion, pause and cancellation of every run](bug-stuck-lookup-blocks-barriers.md)
+- [A survivor that missed a recovery was taken for the original of a copy](bug-survivor-taken-for-an-original.md)
 - [The template check skipped everything after an index beyond its sample](bug-template-check-stops-early.md)
 - [Templates misordered amounts, took 1 for false and sent printf errors](bug-template-comparisons.md)
 - [Templates misread lists that Python wrote to a CSV file](bug-template-python-lists.md)
@@ -310,6 +324,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A spreadsheet's row of totals became an agent](bug-totals-row-became-an-agent.md)
 - [A replica with a truncated or missing log segment still voted](bug-truncated-log-voted.md)
 - [Truncated prompts in other languages were not noticed](bug-truncation-of-dense-text.md)
+- [A low limit on one run's key held another limited run at the same rate](bug-two-key-limits-slowed-both-runs.md)
 - [A run whose model had never answered took a neighbor's slots](bug-unanswered-run-exceeds-its-share.md)
 - [Calls are repeated and saving stalls at the highest rates, for no known reason](bug-unexplained-repeats-and-stalls.md)
 - [A server that accepted no connection counted as up](bug-unreachable-server-counted-as-up.md)

@@ -13,3 +13,7 @@ an address or credentials keep the longer search. The same case now makes 1,164 
 **Failed attempt.** Any five workers sufficed at first. A model tester of that fix saw that one faulty URL or machine then paused the run.
 
 **Tests.** `TestInvalidRepliesFromEveryWorkerCostFiveAttemptsAtAStep`, `TestInvalidRepliesOfOneURLPauseNoRunWhileTheOtherIsLimited`.
+
+**Still open.** A model tester of the dispatcher showed that this fix lets 8 faulty workers of 10 pause a run. Their calls in flight still succeed when
+the fault begins, which clears them. Requiring in `hasSucceededAt` that the successful call started after the step's first refusal kept two real runs
+going. That change has not passed all checks, and is not applied.

@@ -14,3 +14,6 @@ announces that it reads fragments, so the protocol version is unchanged.
 slow for a fragment, so `TestFragmentThatTakesSecondsToArriveEndsNoSession` is expected to fail.
 
 **Test.** `TestInputThatTakesSecondsToArriveEndsNoSession`.
+
+**Still open.** A model tester of the dispatcher extended and paused a run on a link of 1 to 2 Mbit/s. In 4 of 11 runs, up to 75 calls started as late
+as 3.3 s after `pause` had returned, against 0 of 5 before this fix. Queued fragments probably renew the old lease. No test shows this yet.
