@@ -21,7 +21,8 @@ it is resubmitted while its origin exists. Until then it keeps its rule, as does
 **Found in the fix** by a model tester of the connectors. The first version also refused a new agent beside an idle one, although a new id was in no
 earlier input unless a fork has removed agents. Forks now record whether one has.
 
-**Still open.** The Slurm script restores only the direct origin, so it meets the refusal although the ancestor has a backup.
-`TestTheSlurmScriptRestoresTheAncestorThatDecidesAWake` is expected to fail.
+**A regression.** The Slurm script restored only the direct origin, so it met the refusal although the ancestor had a backup. It now restores
+the run that the refusal names, and submits again (`TestTheSlurmScriptRestoresTheAncestorThatDecidesAWake`). Restoring every ancestor
+would cost each job the time and space of runs that it rarely needs.
 
 **Test.** `TestForksAtOneStepWakeTheAgentsThatTheirNetEditsWake`. It replaces a test that asserted the old calls for the same edits.

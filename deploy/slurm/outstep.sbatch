@@ -253,6 +253,20 @@ submit_run() {
 	run_command submit "$scenario" --run-id "$run_id" "${@:2}" ${members:+--set "model.budget={${members//$'\n'/, }}"}
 }
 
+# submit_with_ancestor also restores the earlier ancestor that a fork of a fork may need. Only a refusal names it.
+submit_with_ancestor() {
+	local output ancestor exit_status=0
+	output=$(submit_run "$limits" 2>&1) || exit_status=$?
+	ancestor=$(sed -nE 's/.* wakes depends on run "([^"]+)".*/\1/p' <<<"$output")
+	if [[ -n $ancestor && -e $ancestor.backup ]]; then
+		run_command restore "$ancestor.backup" && submit_run "$limits"
+		return
+	fi
+	echo "$output" >&2
+	[[ -z $ancestor ]] || echo "The job would restore that run from $PWD/$ancestor.backup." >&2
+	return "$exit_status"
+}
+
 # raise_limits adds a part to each limit of which less than half a part remains, or that has paused the run.
 # It fails if the limits did not rise.
 raise_limits() {
@@ -345,7 +359,7 @@ if [[ $(compute_amounts 'available > 0' | cut -f2) == *0* ]]; then
 	exit 1
 fi
 limits=$(compute_amounts 'min(available, usage + part)')
-submit_run "$limits"
+submit_with_ancestor
 # From here on, an error leaves the data directories, which may hold steps that the backup lacks.
 trap stop_steps EXIT
 record_cluster "$backup_file"

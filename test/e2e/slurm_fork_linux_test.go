@@ -1,12 +1,11 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestTheSlurmScriptRestoresTheAncestorThatDecidesAWake(t *testing.T) {
@@ -22,6 +21,10 @@ func TestTheSlurmScriptRestoresTheAncestorThatDecidesAWake(t *testing.T) {
 	startFork("changed", "town", `{"id":"bo","public":2}`).requireExit(0)
 	job := startFork("reverted", "changed", `{"id":"bo","public":1}`)
 	waitUntil(t, "the job exits", job.hasExited)
-	require.NotContains(knownbug.ExpectFailure(t), job.stderr.String(), "whether idle agent")
+	require.NotContains(t, job.stderr.String(), "whether idle agent")
 	job.requireExit(0)
+
+	require.NoError(t, os.Remove(filepath.Join(site.submitDirectory, "town.backup")))
+	startFork("reverted", "changed", `{"id":"bo","public":1}`).requireExit(0)
+	startFork("other", "changed", `{"id":"bo","public":1}`).requireExit(2, `depends on run "town"`, "town.backup")
 }

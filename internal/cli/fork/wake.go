@@ -119,6 +119,7 @@ func (snapshot *Snapshot) WakeAgents(rules world.Rules, agents world.SortedAgent
 		// A substitute has the cause of each earlier wake. For every other agent, it has a subset of the true baseline.
 		if baseline.isSubstitute && (wasWoken && change.removedCount+change.changedCount > 0 ||
 			!wasWoken && wakes && !isCertain) {
+			// deploy/slurm/outstep.sbatch reads the run's id from this message.
 			return nil, fmt.Errorf("whether idle agent %q wakes depends on run %q, which no longer has that step; "+
 				`restore that run, fork a later step, or wake the agent with the edit {"id":%[1]q}`,
 				agent.ID, baseline.runID)
