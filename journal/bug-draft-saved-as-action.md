@@ -8,12 +8,17 @@
 patterns know only English, and cannot know every phrase; `structured_output`, the default, leaves no room for prose.
 
 Revision 3 inverts the list for labels. Up to three words before the object that end no sentence are refused in every language, unless all are
-English words for the answer.
+words for the answer.
 
-**Cost.** A harmless label such as `Antwort:` costs a retry, which asks for the object without a label.
+**Cost.** A harmless label with an unlisted word costs a retry, which asks for the object without a label.
 
 **A regression.** A model tester of this fix found that the language of a code fence, such as `js`, counted as a label, and the period of an
 abbreviation as the end of a sentence. Neither does now.
+
+**A second regression.** The list of answer words was so short that `Next action:`, `Decision:` and the agent's own name were refused, and a
+model that kept its label paused the run. The list now has the usual words of such labels in ten languages, and the words of the agent's id.
+`TestReply_LabelOfTheAnswerOrOfItsAgentIsAccepted` and `TestObjectUnderAHarmlessLabelIsSaved` cover it. Accepting a label that survives a
+retry was rejected on paper, since a model can repeat a draft too.
 
 **Tests.** `TestReply_DraftInSeveralWordsOrWithdrawnIsRefused`, `TestReply_UnknownLabelIsRefusedFromRevision3` and
 `TestDraftLabelInAnotherLanguageIsRecognized`.

@@ -53,7 +53,8 @@ func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 	prompt, promptError := parseTemplate("prompt", options.GetPrompt(), options.GetRevision())
 	systemPrompt, systemPromptError := parseTemplate("system_prompt", options.GetSystemPrompt(), options.GetRevision())
 	format := replyFormat{
-		spec.GetRules(), world.Step(options.GetMaxIdleSteps()), int(options.GetMaxMessages()), options.GetRevision(),
+		rules: spec.GetRules(), maxIdleSteps: world.Step(options.GetMaxIdleSteps()),
+		maxMessageCount: int(options.GetMaxMessages()), revision: options.GetRevision(),
 	}
 	fixedFields, fieldError := buildFixedFields(options, format)
 	budgetError := validateBudget(spec.GetModel().GetBudget())

@@ -113,7 +113,7 @@ func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts, hist
 		return nil, err
 	}
 	adapter := pending.adapter
-	action, err := adapter.parseFinishedReply(&saved, choice.Message.Refusal)
+	action, err := adapter.parseFinishedReply(&saved, choice.Message.Refusal, pending.agentID)
 	if err != nil {
 		return nil, fmt.Errorf("%s%w", replyErrorPrefix, err)
 	}
@@ -181,7 +181,7 @@ func (pending *PendingStep) checkReplyLength(saved *output) error {
 }
 
 // parseFinishedReply refuses a reply that the model did not end itself: any object in it may be a draft.
-func (adapter *Adapter) parseFinishedReply(reply *output, refusal string) (action, error) {
+func (adapter *Adapter) parseFinishedReply(reply *output, refusal, agentID string) (action, error) {
 	isFinished := slices.Contains(finishedReasons, strings.ToLower(reply.FinishReason))
 	if reply.FinishReason == "" {
 		// Without a finish_reason, only a reply that is a single JSON value is evidently complete.
@@ -200,5 +200,7 @@ func (adapter *Adapter) parseFinishedReply(reply *output, refusal string) (actio
 	case len(reply.Content) > world.MaxOutputBytes:
 		return action{}, fmt.Errorf("content has %d bytes; the limit is %d", len(reply.Content), world.MaxOutputBytes)
 	}
-	return parseReply(reply.Content, adapter.replyFormat)
+	format := adapter.replyFormat
+	format.agentID = agentID
+	return parseReply(reply.Content, format)
 }

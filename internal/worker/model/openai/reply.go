@@ -47,15 +47,7 @@ var (
 	withdrawalPattern = regexp.MustCompile(
 		`(?im)^\PL*(?:(?:(?:but )?wait|no|hmm+)\s*[,.!…—]|actually\b|on second thought|` +
 			`(?:scratch|ignore|disregard) th)`)
-	// leadInPattern matches the text after the last line break, end of a sentence or token such as <|message|>.
-	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।|]*\z`)
-	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.
-	innerPeriodPattern  = regexp.MustCompile(`\b(?:Mrs?|Ms|Dr|Prof|St)\.|\.( *[\p{Ll}\d])`)
 	openingFencePattern = regexp.MustCompile("(?:```|~~~) *[\\w+-]*\\s*\\z")
-	// labelWordPattern matches a word, or about as much of a script that has no spaces.
-	labelWordPattern = regexp.MustCompile(
-		`[\p{Han}\p{Hiragana}\p{Katakana}]{1,2}|[\p{Thai}\p{Lao}\p{Khmer}\p{Myanmar}]{1,5}|[\pL\pM]+`)
-	answerWords = append(strings.Fields("my the object here it is you go i say sure ok okay assistant"), answerTags...)
 	// The object is inside a sentence if its line continues with continuationPattern, or if a word
 	// directly precedes it and more words follow.
 	continuationPattern = regexp.MustCompile(`^[ \t]*(\p{Ll}|[,;?…，？]|\.\.)`)
@@ -189,7 +181,7 @@ func checkProse(before, after string, format replyFormat) error {
 		return fencePattern.ReplaceAllString(tagPattern.ReplaceAllString(text, "\n"), "")
 	}
 	hasUnknownLabel := format.revision >= 3 &&
-		endsWithUnknownLabel(removeMarkup(openingFencePattern.ReplaceAllString(before, "")))
+		endsWithUnknownLabel(removeMarkup(openingFencePattern.ReplaceAllString(before, "")), format.agentID)
 	before, after = removeMarkup(before), removeMarkup(after)
 	for _, key := range keyPattern.FindAllStringSubmatch(before+"\n"+after, -1) {
 		if format.hasKey(strings.ToLower(key[2])) {
@@ -211,16 +203,6 @@ func checkProse(before, after string, format replyFormat) error {
 		return errors.New("the JSON object is inside a sentence, so it may not be the final action")
 	}
 	return nil
-}
-
-// endsWithUnknownLabel reports whether text ends with a few words that form no sentence, and that are not all
-// answerWords. Labels of drafts cannot be listed for every language, so only those of answers are.
-func endsWithUnknownLabel(text string) bool {
-	const maxLabelWords = 3
-	leadIn := leadInPattern.FindString(innerPeriodPattern.ReplaceAllString(strings.TrimSpace(text), " $1"))
-	words := labelWordPattern.FindAllString(strings.ToLower(leadIn), maxLabelWords+1)
-	return len(words) <= maxLabelWords &&
-		slices.ContainsFunc(words, func(word string) bool { return !slices.Contains(answerWords, word) })
 }
 
 // findEnclosingTag returns the name of an element around the object that may be reasoning in an unknown format, or "".

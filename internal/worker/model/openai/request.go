@@ -107,6 +107,7 @@ type completionRequest struct {
 // PendingStep holds what is needed to interpret a completion. It refers to no neighbor and no prompt.
 type PendingStep struct {
 	adapter      *Adapter
+	agentID      string
 	step         world.Step
 	state        *agentState
 	promptBounds tokenBounds
@@ -154,5 +155,5 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	if adapter.revision >= 2 {
 		promptBounds.byteCount = int64(len(systemText) + len(userText))
 	}
-	return body, &PendingStep{adapter, request.Step, state, promptBounds, rejectedCount, probe}, err
+	return body, &PendingStep{adapter, request.Agent.ID, request.Step, state, promptBounds, rejectedCount, probe}, err
 }

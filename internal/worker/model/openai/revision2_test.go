@@ -125,6 +125,19 @@ func TestReply_UnknownLabelIsRefusedFromRevision3(t *testing.T) {
 	}
 }
 
+func TestReply_LabelOfTheAnswerOrOfItsAgentIsAccepted(t *testing.T) {
+	for label, isAccepted := range map[string]bool{
+		"Next action:": true, "### Decision": true, "**Chosen action:**": true, "Step 12:": true, "Result:": true,
+		"Corrected JSON:": true, "I'll respond:": true, "Meine Antwort:": true, "Réponse finale :": true,
+		"Ответ:": true, "最终答案：": true, "下一步行动：": true, "次の行動：": true, "Ada:": true, "Ada's action:": true,
+		"Bo's reply:": false, "Possible next action:": false, "Previous action:": false, "Not my action:": false,
+		"Next draft:": false, "Ada's plan:": false, "Erste Antwort:": false, "初步答案：": false, "回答案：": false,
+	} {
+		_, err := parseReply(label+"\n"+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3, agentID: "ada-7"})
+		assert.Equal(t, isAccepted, err == nil, "%q: %v", label, err)
+	}
+}
+
 func TestValidateAgent_RefusesMemoriesThatTheFirstStepWouldDrop(t *testing.T) {
 	adapter := newTestAdapter(t, "Hello")
 	agent := &world.Agent{Private: []byte(`{"memories":[{"text":"a"},{"text":"b"}]}`)}

@@ -1,0 +1,48 @@
+package openai
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// leadInPattern matches the text after the last line break, end of a sentence or token such as <|message|>.
+	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।|]*\z`)
+	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.
+	innerPeriodPattern = regexp.MustCompile(`\b(?:Mrs?|Ms|Dr|Prof|St)\.|\.( *[\p{Ll}\d])`)
+	// labelWordPattern matches a word, or about as much of a script that has no spaces.
+	labelWordPattern = regexp.MustCompile(
+		`[\p{Han}\p{Hiragana}\p{Katakana}]{1,2}|[\p{Thai}\p{Lao}\p{Khmer}\p{Myanmar}]{1,5}|[\pL\pM]+`)
+
+	// answerWords must have no word that marks a draft in any label of three, such as first, possible, plan, or a
+	// negation. Phrases in a script without spaces are listed whole, since labelWordPattern splits them by length.
+	answerWords = slices.Concat(answerTags, splitLabelWords(`
+		a an the this that my our your s m ll i it is am are as in of for to and with here you go do does will
+		sure ok okay alright certainly course so then now thus therefore hence assistant agent character
+		next current chosen selected updated corrected revised fixed valid formatted requested resulting complete
+		object format actions decision choice result conclusion solution move step turn
+		say says decide decides decided choose chooses chose respond responds responding replies replying answers
+		antwort aktion ausgabe entscheidung ergebnis meine die nächste endgültige finale hier ist
+		réponse sortie décision résultat ma mon la l prochaine suivante voici
+		respuesta acción salida decisión resultado mi siguiente próxima
+		resposta ação saída decisão minha risposta azione decisione mia prossima antwoord actie mijn volgende
+		ответ действие решение результат мой моё мое следующее итоговый окончательный
+		回答 答案 回复 输出 行动 动作 决定 结果 最终 我的 下一步 下一步行动 下一步动作
+		応答 返答 出力 行動 結果 最終 次の アクション 답변 응답 출력 행동 최종 다음`))
+)
+
+func splitLabelWords(text string) []string {
+	return labelWordPattern.FindAllString(strings.ToLower(text), -1)
+}
+
+// endsWithUnknownLabel reports whether text ends with a few words that form no sentence, and that name neither the
+// answer nor the agent. Labels of drafts cannot be listed for every language, so only those of answers are.
+func endsWithUnknownLabel(text, agentID string) bool {
+	const maxLabelWords = 3
+	leadIn := leadInPattern.FindString(innerPeriodPattern.ReplaceAllString(strings.TrimSpace(text), " $1"))
+	words := labelWordPattern.FindAllString(strings.ToLower(leadIn), maxLabelWords+1)
+	return len(words) <= maxLabelWords && slices.ContainsFunc(words, func(word string) bool {
+		return !slices.Contains(answerWords, word) && !slices.Contains(splitLabelWords(agentID), word)
+	})
+}
