@@ -9,7 +9,11 @@
 **Fix.** `submit` and `run` refuse a URL whose host or path has a long generated value with a provider's prefix, or after a name such as `token`. The
 error advises `worker://NAME`. The client checks this, and only for a URL that the run lacks, so that existing runs and their backups keep working.
 
-**Tests.** `TestKeyInThePathOfAModelURLIsNotStored` and `TestHasEmbeddedKey_TellsKeysFromEndpointIDs`.
+**Found in the fix.** `submit --check` has no cluster to ask for the saved URLs, so it skipped this check and accepted what `submit` refused. It
+now assumes a new run. That alone would make the Slurm script refuse to continue an earlier release's run, as it already did for a template that
+only an earlier revision accepts. So the script passes the new flag `--existing` if the run has a backup or a cluster.
+
+**Tests.** `TestSubmitCheckRefusesAKeyInTheModelURLOfANewRun`, `TestKeyInThePathOfAModelURLIsNotStored` and `TestHasEmbeddedKey_TellsKeysFromEndpointIDs`.
 
 **Remaining.** A bare generated key has the same form as the id of an ordinary endpoint, which scenarios may contain.
 `TestKeyThatLooksLikeAnEndpointIDIsNotStored` is expected to fail.

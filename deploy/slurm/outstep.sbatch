@@ -30,10 +30,12 @@ backup_file=$run_id.backup
 spent_file=$run_id.spent
 # cluster_file exists while data directories may hold steps that backup_file lacks. It is a list of assignments.
 cluster_file=$run_id.cluster
-summary=$(outstep submit "$scenario" --run-id "$run_id" --check)
+is_existing=false
+[[ ! -e $backup_file && ! -e $cluster_file ]] || is_existing=true
+summary=$(outstep submit "$scenario" --run-id "$run_id" --check "--existing=$is_existing")
 budgets=$(read_amounts budget <<<"$summary")
 origin=$(read_field origin <<<"$summary")
-if [[ -n $origin && ! -e $origin.backup && ! -e $backup_file && ! -e $cluster_file ]]; then
+if [[ -n $origin && ! -e $origin.backup ]] && ! $is_existing; then
 	echo "$scenario forks the run $origin, so $PWD needs its backup, $origin.backup" >&2
 	exit 2
 fi

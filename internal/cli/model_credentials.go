@@ -29,15 +29,20 @@ func passModelCredentials(spec *pb.RunSpec, allowPlaintext bool) error {
 
 // checkEmbeddedKeys refuses a model URL with a key in its host or path, unless the run has already saved that URL.
 func (submission *submission) checkEmbeddedKeys(ctx context.Context, cluster *client.Client) error {
-	for index, address := range submission.Spec.GetModel().GetUrls() {
-		if !settings.HasEmbeddedKey(address) {
-			continue
-		}
-		saved, err := cluster.GetSpec(ctx, api.RunReference{ID: submission.runID})
-		if err != nil && !client.HasCode(err, api.CodeNotFound) {
-			return err
-		}
-		if !slices.Contains(saved.GetModel().GetUrls(), address) {
+	addresses := submission.Spec.GetModel().GetUrls()
+	if !slices.ContainsFunc(addresses, settings.HasEmbeddedKey) {
+		return nil
+	}
+	saved, err := cluster.GetSpec(ctx, api.RunReference{ID: submission.runID})
+	if err != nil && !client.HasCode(err, api.CodeNotFound) {
+		return err
+	}
+	return checkNewURLs(addresses, saved.GetModel().GetUrls())
+}
+
+func checkNewURLs(addresses, savedAddresses []string) error {
+	for index, address := range addresses {
+		if settings.HasEmbeddedKey(address) && !slices.Contains(savedAddresses, address) {
 			return newInputError("model.url: URL %d has a key in its host or path, which must stay on the workers: "+
 				"write worker://NAME here, and list NAME=URL in each worker's OUTSTEP_MODEL_URL", index+1)
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"strings"
@@ -102,6 +103,7 @@ func newSubmitCommand() *cobra.Command {
 	flags.register(command)
 	isCheck := command.Flags().Bool("check", false,
 		"only check the scenario and its files, without a cluster, and print a summary as JSON")
+	isExisting := command.Flags().Bool("existing", false, "with --check, omit the rules that apply only to a new run")
 	command.Flags().BoolVar(&submission.isBudgetOnly, "budget-only", false,
 		"give an existing run the amounts in model.budget, and keep its other settings")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -113,8 +115,10 @@ func newSubmitCommand() *cobra.Command {
 		if err := settings.CheckNoCredentials(submission.Spec.GetModel()); err != nil {
 			return inputError{err}
 		}
-		if *isCheck && submission.flags.latestRevisionError != nil {
-			return submission.flags.latestRevisionError
+		if *isCheck && !*isExisting {
+			if err := cmp.Or(checkNewURLs(model.GetUrls(), nil), submission.flags.latestRevisionError); err != nil {
+				return err
+			}
 		}
 		if *isCheck {
 			return printJSON(command.OutOrStdout(), submission.buildSummary())
