@@ -14,6 +14,6 @@ an address or credentials keep the longer search. The same case now makes 1,164 
 
 **Tests.** `TestInvalidRepliesFromEveryWorkerCostFiveAttemptsAtAStep`, `TestInvalidRepliesOfOneURLPauseNoRunWhileTheOtherIsLimited`.
 
-**Still open.** A model tester of the dispatcher showed that this fix lets 8 faulty workers of 10 pause a run. Their calls in flight still succeed when
-the fault begins, which clears them. Requiring in `hasSucceededAt` that the successful call started after the step's first refusal kept two real runs
-going. That change has not passed all checks, and is not applied.
+**A regression.** A model tester of the dispatcher showed that this fix let 8 faulty workers of 10 pause a run. Their calls in flight still
+succeed when the fault begins, which cleared them. A worker is now cleared only by a call that started after the step's first refusal
+(`TestTheEarlierCallsOfFaultyWorkersDoNotClearThem`).

@@ -177,7 +177,7 @@ func (run *Run) observeSuccess(now time.Duration, call *call) {
 	run.replay.observeSuccess(call.AgentStep, now-call.startTime)
 	run.forgetRefusals(call.getPathKey())
 	delete(run.retries.rejectionsByPath, call.getPathKey())
-	call.worker.lastSuccess = pathOutcome{call.endpoint, now}
+	call.worker.lastSuccess, call.worker.lastSuccessStartTime = pathOutcome{call.endpoint, now}, call.startTime
 	run.retries.lastSuccessTime, run.retries.quotaErrors = now, failureSeries{}
 	delete(run.rejections.countsByEndpoint, call.endpoint)
 	run.rejections = runRejections{countsByEndpoint: run.rejections.countsByEndpoint}

@@ -272,3 +272,12 @@ func TestInvalidRepliesOfOneURLPauseNoRunWhileTheOtherIsLimited(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEarlierCallsOfFaultyWorkersDoNotClearThem(t *testing.T) {
+	service := newServiceWithoutRuns(t, 10, 8)
+	service.addColdRun(100, 1000, buildModelAt("a"))
+	service.serveCalls(5 * time.Second)
+	service.injectFault(refusalsByName["not JSON"], func(start Start) bool { return start.Worker <= 8 })
+	service.serveCalls(time.Minute)
+	require.Empty(t, service.Pauses)
+}

@@ -165,14 +165,16 @@ func (run *Run) isInvalidEverywhere(now time.Duration, failed *call, report *pb.
 		(len(workerIDs) >= maxInvalidCount && hasServingWorker || run.areAllWorkersRefusing(retry.refused.firstTime)) {
 		return true
 	}
-	isPathServing := isReply && failed.worker.hasSucceededAt(failed.getPathKey(), failed.startTime)
+	isPathServing := isReply && failed.worker.lastSuccess.time > failed.startTime &&
+		failed.worker.hasSucceededAt(failed.getPathKey(), retry.refused.firstTime)
 	return run.isRefusedEverywhere(now, retry, maxInvalidCount) &&
 		(isPathServing || !run.requestRetest(now, retry, failed))
 }
 
-// hasSucceededAt reports whether the worker's latest success was at the path's endpoint, and after minTime.
+// hasSucceededAt reports whether the worker's latest success was at the path's endpoint, and started after minTime.
+// The calls in flight when a fault begins still succeed.
 func (worker *worker) hasSucceededAt(key pathKey, minTime time.Duration) bool {
-	return worker.lastSuccess.endpoint == key.endpoint && worker.lastSuccess.time > minTime
+	return worker.lastSuccess.endpoint == key.endpoint && worker.lastSuccessStartTime > minTime
 }
 
 // hasUntriedRequest reports whether the step's replyChain is incomplete, or another URL may serve it.

@@ -64,6 +64,8 @@ type worker struct {
 	callCounts map[world.RunUID]int64
 
 	lastSuccess, lastFailure pathOutcome
+	// lastSuccessStartTime is when the call of lastSuccess started.
+	lastSuccessStartTime time.Duration
 }
 
 func (worker *worker) listCalls() []*call {
