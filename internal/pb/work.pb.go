@@ -289,11 +289,9 @@ type Announcement struct {
 	// Equal for workers that share a loopback interface, and so call the same server at a loopback URL.
 	Machine string `protobuf:"bytes,16,opt,name=machine,proto3" json:"machine,omitempty"`
 	// A hint, with which a new coordinator keeps agents on their workers.
-	CachedValues []*CachedValues `protobuf:"bytes,20,rep,name=cached_values,json=cachedValues,proto3" json:"cached_values,omitempty"`
-	// The worker reads CoordinatorMessage.fragment.
-	AcceptsFragments bool `protobuf:"varint,21,opt,name=accepts_fragments,json=acceptsFragments,proto3" json:"accepts_fragments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	CachedValues  []*CachedValues `protobuf:"bytes,20,rep,name=cached_values,json=cachedValues,proto3" json:"cached_values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -387,13 +385,6 @@ func (x *Announcement) GetCachedValues() []*CachedValues {
 		return x.CachedValues
 	}
 	return nil
-}
-
-func (x *Announcement) GetAcceptsFragments() bool {
-	if x != nil {
-		return x.AcceptsFragments
-	}
-	return false
 }
 
 // CachedValues lists the private values of one run that a worker holds.
@@ -723,11 +714,8 @@ type CoordinatorMessage struct {
 	ReturnedSaveIds []uint64 `protobuf:"varint,12,rep,packed,name=returned_save_ids,json=returnedSaveIds,proto3" json:"returned_save_ids,omitempty"`
 	// With is_heartbeat: only the relay is known to run. The message spares the worker a probe, but renews no lease.
 	IsCoordinatorSilent bool `protobuf:"varint,13,opt,name=is_coordinator_silent,json=isCoordinatorSilent,proto3" json:"is_coordinator_silent,omitempty"`
-	// The next part of a large encoded CoordinatorMessage. Each part renews the worker's lease, and has no other field.
-	Fragment       []byte `protobuf:"bytes,14,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	IsLastFragment bool   `protobuf:"varint,15,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CoordinatorMessage) Reset() {
@@ -847,20 +835,6 @@ func (x *CoordinatorMessage) GetReturnedSaveIds() []uint64 {
 func (x *CoordinatorMessage) GetIsCoordinatorSilent() bool {
 	if x != nil {
 		return x.IsCoordinatorSilent
-	}
-	return false
-}
-
-func (x *CoordinatorMessage) GetFragment() []byte {
-	if x != nil {
-		return x.Fragment
-	}
-	return nil
-}
-
-func (x *CoordinatorMessage) GetIsLastFragment() bool {
-	if x != nil {
-		return x.IsLastFragment
 	}
 	return false
 }
@@ -1022,7 +996,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x14returned_recheck_ids\x18\t \x03(\x04R\x12returnedRecheckIds\"P\n" +
 	"\vSessionSave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
-	"\arequest\x18\x02 \x01(\v2\x17.outstep.v1.SaveRequestR\arequest\"\x96\x04\n" +
+	"\arequest\x18\x02 \x01(\v2\x17.outstep.v1.SaveRequestR\arequest\"\xe9\x03\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1034,8 +1008,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x0esession_number\x18\t \x01(\x04R\rsessionNumber\x12A\n" +
 	"\x0fround_trip_time\x18\f \x01(\v2\x19.google.protobuf.DurationR\rroundTripTime\x12\x18\n" +
 	"\amachine\x18\x10 \x01(\tR\amachine\x12=\n" +
-	"\rcached_values\x18\x14 \x03(\v2\x18.outstep.v1.CachedValuesR\fcachedValues\x12+\n" +
-	"\x11accepts_fragments\x18\x15 \x01(\bR\x10acceptsFragments\x1a=\n" +
+	"\rcached_values\x18\x14 \x03(\v2\x18.outstep.v1.CachedValuesR\fcachedValues\x1a=\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06R\x05epoch\"U\n" +
@@ -1072,7 +1045,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x89\x05\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc3\x04\n" +
 	"\x12CoordinatorMessage\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\x12&\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x10.outstep.v1.TaskR\x05tasks\x12,\n" +
@@ -1087,9 +1060,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	" \x01(\bR\visHeartbeat\x12\x1b\n" +
 	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
 	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
-	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\x12\x1a\n" +
-	"\bfragment\x18\x0e \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x0f \x01(\bR\x0eisLastFragment\"\xc8\x02\n" +
+	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xc8\x02\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +

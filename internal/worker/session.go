@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"outstep/internal/contexts"
@@ -64,8 +62,6 @@ type session struct {
 	decoder     *inputcodec.Decoder
 	runs        map[world.RunUID]*runSettings
 	generations map[world.RunUID]uint64 // of ended runs too
-	// fragments has the parts of an incomplete message.
-	fragments [][]byte
 }
 
 func (worker *worker) newSession(link *routing.Link, stream rpc.CoordinatorService_ScheduleClient) *session {
@@ -101,7 +97,7 @@ func (worker *worker) serveSession(link *routing.Link) error {
 	})
 	announcement.WorkerId, announcement.Name, announcement.Machine = worker.id, worker.config.Name, getMachineName()
 	announcement.RoundTripTime = durationpb.New(link.GetRoundTripTime())
-	announcement.CachedValues, announcement.AcceptsFragments = worker.privateValues.listValues(), true
+	announcement.CachedValues = worker.privateValues.listValues()
 
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { session.sendMessages(announcement) })
@@ -217,23 +213,7 @@ func (session *session) receiveMessages() error {
 	}
 }
 
-func (session *session) handleFragment(part *pb.CoordinatorMessage) error {
-	session.fragments = append(session.fragments, part.GetFragment())
-	if !part.GetIsLastFragment() {
-		return nil
-	}
-	encoded, message := bytes.Join(session.fragments, nil), &pb.CoordinatorMessage{}
-	session.fragments = nil
-	if err := proto.Unmarshal(encoded, message); err != nil {
-		return fmt.Errorf("fragmented message: %w", err)
-	}
-	return session.handleMessage(message)
-}
-
 func (session *session) handleMessage(message *pb.CoordinatorMessage) error {
-	if len(message.GetFragment()) > 0 {
-		return session.handleFragment(message)
-	}
 	worker := session.worker
 	worker.updateTable(func(table *calltable.Table) { session.applySaveResults(table, message) })
 	if message.GetIsHeartbeat() {

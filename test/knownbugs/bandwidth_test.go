@@ -18,10 +18,9 @@ import (
 	"outstep/test/fixtures/longtest"
 )
 
-// sendLargeInput returns the worker's log once a call has started or its session has ended.
-func sendLargeInput(t *testing.T, transferSeconds int64) string {
+func TestInputThatTakesSecondsToArriveEndsNoSession(t *testing.T) {
 	longtest.SkipIfShort(t)
-	const agentCount, publicBytes = 400, 1000
+	const agentCount, publicBytes, transferSeconds = 400, 1000, 8
 	c, model := startCluster(t), startModel(t, respondRandomly)
 	worker, agents := c.Workers[0], buildAgents(agentCount, object{"x": 0})
 	for _, agent := range agents {
@@ -32,16 +31,7 @@ func sendLargeInput(t *testing.T, transferSeconds int64) string {
 	c.WaitUntil("a call starts or the session ends", func() bool {
 		return model.callCount.Load() > 0 || strings.Contains(worker.ReadLog(), "session ended")
 	})
-	return worker.ReadLog()
-}
-
-func TestInputThatTakesSecondsToArriveEndsNoSession(t *testing.T) {
-	require.NotContains(t, sendLargeInput(t, 8), "session ended")
-}
-
-func TestFragmentThatTakesSecondsToArriveEndsNoSession(t *testing.T) {
-	log := sendLargeInput(t, 100)
-	require.NotContains(knownbug.ExpectFailure(t), log, "session ended")
+	require.NotContains(knownbug.ExpectFailure(t), worker.ReadLog(), "session ended")
 }
 
 func TestInboxThatTakesLongerThanTheFetchTimeoutArrives(t *testing.T) {
@@ -104,21 +94,27 @@ func startBufferingProxy(t *testing.T, target string, interval *atomic.Int64) (a
 	return listener.Addr().String()
 }
 
-func TestTasksThatAProxyHasBufferedStartNoCallAfterAPause(t *testing.T) {
-	longtest.SkipIfShort(t)
-	c := startServers(t, cluster.Config{})
+// startWorkerBehindBufferingProxies returns the interval of the proxies, which is initially 0.
+func (c *testCluster) startWorkerBehindBufferingProxies() *atomic.Int64 {
 	var interval atomic.Int64
 	var addresses []string
 	for _, address := range c.GetAddresses() {
-		addresses = append(addresses, startBufferingProxy(t, address, &interval))
+		addresses = append(addresses, startBufferingProxy(c.t, address, &interval))
 	}
+	worker := c.buildCommand("worker", "--servers", strings.Join(addresses, ","))
+	worker.Cancel = func() error { return worker.Process.Kill() }
+	c.startCommand(worker)
+	return &interval
+}
+
+func TestTasksThatAProxyHasBufferedStartNoCallAfterAPause(t *testing.T) {
+	longtest.SkipIfShort(t)
+	c := startServers(t, cluster.Config{})
+	interval := c.startWorkerBehindBufferingProxies()
 	model := startModel(t, func(call *modelCall) any {
 		time.Sleep(time.Duration(100+call.Agent.X/200) * time.Millisecond) // Each task then has its own message.
 		return object{}
 	})
-	worker := c.buildCommand("worker", "--servers", strings.Join(addresses, ","))
-	worker.Cancel = func() error { return worker.Process.Kill() }
-	c.startCommand(worker)
 	stepCount := 10_000
 	submitRun := func() {
 		stepCount++
@@ -141,4 +137,25 @@ func TestTasksThatAProxyHasBufferedStartNoCallAfterAPause(t *testing.T) {
 		return waitForCalls(3, 3*time.Second)
 	})
 	require.False(knownbug.ExpectFailure(t), hasLateCall, "calls started after pause had returned")
+}
+
+func TestLargeInputsThatAProxyHasBufferedStartNoCallAfterAPause(t *testing.T) {
+	longtest.SkipIfShort(t)
+	const groupCount, groupSize, publicBytes = 3, 800, 1000 // One input takes the proxy over 3 s.
+	c, model := startServers(t, cluster.Config{}), startModel(t, respondRandomly)
+	interval := c.startWorkerBehindBufferingProxies()
+	c.runUntilStop("first", buildScenario(buildAgents(1, nil), 1, model.buildHTTPSettings(nil)))
+	agents := buildAgents(groupCount*groupSize, nil)
+	for index, agent := range agents {
+		agent["x"], agent["public"] = 1000*(index%groupCount), generateText(publicBytes)
+	}
+	interval.Store(int64(250 * time.Millisecond))
+	c.submitRun("town", buildScenario(agents, 1, model.buildHTTPSettings(nil)))
+	c.WaitUntil("calls are reserved", func() bool { return c.getStatus("town").Usage["calls"] > 0 })
+	time.Sleep(500 * time.Millisecond) // The proxy reads the tasks.
+	c.submitRun("town", buildScenario(agents, 2, model.buildHTTPSettings(nil)))
+	c.runCommand("pause", "town")
+	callCount := model.callCount.Load()
+	require.False(t, pollUntil(8*time.Second, func() bool { return model.callCount.Load() > callCount }),
+		"a call started after pause had returned")
 }

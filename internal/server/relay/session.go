@@ -43,8 +43,6 @@ type session struct {
 	end context.CancelCauseFunc
 	// frames has the messages of a coordinator on another server. It also takes heartbeatFrame and silenceFrame.
 	frames *queue[*pb.CoordinatorFrame]
-	// acceptsFragments is that of the announcement.
-	acceptsFragments bool
 
 	startTime time.Time
 	// lateTime is that of the worker's latest late heartbeat, or nil.
@@ -66,8 +64,7 @@ func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleSer
 	session := &session{
 		upstream: upstream, id: upstream.lastSessionID.Add(1), stream: stream, end: end,
 		frames: newQueue[*pb.CoordinatorFrame](), startTime: time.Now(),
-		workerID:         first.GetAnnouncement().GetWorkerId(),
-		acceptsFragments: first.GetAnnouncement().GetAcceptsFragments(),
+		workerID: first.GetAnnouncement().GetWorkerId(),
 	}
 	lateTime, _ := upstream.lateTimes.Get(session.workerID)
 	session.lateTime.Store(lateTime)
@@ -173,11 +170,7 @@ func (session *session) sendMessage(message *pb.CoordinatorMessage) {
 	session.resultMutex.Unlock()
 	// Send marshals its argument before it returns. Only tracing or a stats handler, which are off, would retain it.
 	// Its failure also fails Recv, which alone can tell a worker that moves from one that has crashed.
-	if session.acceptsFragments && !message.GetIsHeartbeat() && proto.Size(message) > fragmentBytes {
-		_ = sendFragments(session.stream.Send, message)
-	} else {
-		_ = session.stream.Send(message)
-	}
+	_ = session.stream.Send(message)
 }
 
 // postponeHeartbeat follows each message. One that renews no lease does not postpone the next one that does.
