@@ -17,3 +17,8 @@ an address or credentials keep the longer search. The same case now makes 1,164 
 **A regression.** A model tester of the dispatcher showed that this fix let 8 faulty workers of 10 pause a run. Their calls in flight still
 succeed when the fault begins, which cleared them. A worker is now cleared only by a call that started after the step's first refusal
 (`TestTheEarlierCallsOfFaultyWorkersDoNotClearThem`).
+
+In 21 simulated runs on 10 workers, pauses fell from 9 to 3 with 5 faulty workers, from 18 to 12 with 8, and from 21 to 15 with 9. The cost is a
+later pause when all 10 are faulty, after a mean of 382 invalid replies instead of 161. One faulty step still gets five attempts.
+
+**Still open.** Those remaining runs have at most 33 agents, and the five attempts at a step can all go to faulty workers.
