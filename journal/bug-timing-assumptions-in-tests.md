@@ -39,3 +39,7 @@ file a second time by name, and the store had removed it in between. It now dupl
 
 **A lost power cut.** Under `nohup`, a server inherited an ignored SIGHUP, so it survived a simulated power loss in its first milliseconds. The harness now
 restores the default for its processes.
+
+**A late write.** `TestVerifyFiles_RewritesTheFilesThatDescribeTheLog` flipped a bit of `END` and sometimes found it intact. A replica saves
+its last commit index up to a second later, and in each of 8 traced failures that write had overwritten the bit. The test now applies the
+damage again only if the log was saved meanwhile. It passed 180 of 180 runs under the same load, and fails if `END` is not compared.

@@ -50,6 +50,20 @@ func TestIdentifyStateMachine_ChangesAtEachRepairFromAPeer(t *testing.T) {
 	}
 }
 
+// verifyAfterDamage verifies an idle node. Its core still saves the last commit index up to a second later, which
+// overwrites END, so the damage is applied again if it is gone after such a Save.
+func (c *storeCluster) verifyAfterDamage(id uint64, damage func()) error {
+	log := c.hosts[id].GetGroup(0).log
+	for {
+		state := log.GetState()
+		require.NoError(c.t, log.VerifyMetadata()) // This waits for the end of the Save that set state.
+		damage()
+		if err := verifyHost(c.hosts[id]); err != nil || log.GetState() == state {
+			return err
+		}
+	}
+}
+
 func TestVerifyFiles_RewritesTheFilesThatDescribeTheLog(t *testing.T) {
 	t.Parallel()
 	c := startStoreCluster(t, consensus.Limits{})
@@ -62,8 +76,7 @@ func TestVerifyFiles_RewritesTheFilesThatDescribeTheLog(t *testing.T) {
 		func() { c.removeFiles(1, "shard-0/log/identity-*") },
 		func() { c.removeFiles(1, "shard-0/log/END") },
 	} {
-		damage()
-		require.ErrorIs(t, verifyHost(c.hosts[1]), datadir.ErrCorrupt)
+		require.ErrorIs(t, c.verifyAfterDamage(1, damage), datadir.ErrCorrupt)
 		c.network.waitUntil("the repair ends", func() bool { return c.hosts[1].GetGroup(0).firstDamage.Load() == nil })
 		require.NoError(t, verifyHost(c.hosts[1]))
 	}
