@@ -23,3 +23,4 @@ now keeps the latest 32, whatever their addresses.
 **Tests.** `TestThePortsNextOwnerGetsNoValidCredential`, `TestThePortsNextOwnerGetsNoTokenThroughAProxy` and `TestAPageSignsForEachServerBehindAProxy`.
 
 **Remaining.** A page on plain HTTP outside loopback has no `crypto.subtle`, and sends the token, like every other client without TLS.
+`TestTheNextOwnerOfATunnelsPortCannotReadFromAServer` shows the read through a tunnel's port, and is expected to fail.

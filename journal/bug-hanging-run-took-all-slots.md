@@ -19,4 +19,4 @@ keys.
 **Remaining.** A model that has never answered looks like a slow one. Its first 32 calls keep their slots until the timeout.
 
 **Tests.** The last three of `dispatch/neighbors_test.go`.
-`TestARunGetsSlotsFromOneThatWasNeverAnswered` is expected to fail.
+`TestARunGetsSlotsFromOneThatWasNeverAnswered` is expected to fail, and so is `TestCallsOfAModelThatSlowsDownAreNotCanceledForAnotherRun`, which shows the cost.

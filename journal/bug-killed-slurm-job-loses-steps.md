@@ -26,3 +26,6 @@ It took 2,060 calls, and its export equaled that of an undisturbed run.
 **Tests.** `TestTheSlurmScriptKeepsTheSavedStepsOfAKilledJob`, `TestTheSlurmScriptKeepsStepsAndBudgetOnOtherNodesByDefault` and
 `TestTheSlurmScriptAdoptsNoClusterThatStillRunsOrWhoseBackupWasReplaced`. `TestTheSlurmScriptContinuesWithinTheBudgetAfterAJobDies` now erases the
 local disks after the kill, so that it still covers a job on other nodes.
+
+**Still open.** With `LOCAL_DIRECTORY`, a job on other nodes loses both. `TestASlurmJobOnOtherNodesKeepsTheStepsInLocalDirectory` and
+`TestASlurmJobOnOtherNodesKeepsTheUnspentPartOfABudget` are expected to fail.

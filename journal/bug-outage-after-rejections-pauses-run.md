@@ -20,4 +20,4 @@ two agents, and the shorter evidence decides if the service answers a replay wit
 **Remaining.** A step that alone was rejected for over 70 s is still blamed if an outage follows. Only replays before every pause
 could exclude that.
 
-**Test.** `TestAnOutageAfterBriefRejectionsOfOneStepCausesNoPause`.
+**Test.** `TestAnOutageAfterBriefRejectionsOfOneStepCausesNoPause`. `TestAnOutageAfterLongRejectionsOfOneStepCausesNoPause` is expected to fail.

@@ -20,4 +20,4 @@ an estimated budget, a paid call that reports nothing and only moves its agent s
 100 ms.
 
 `TestEstimatedBudgetCountsPaidCallsThatOnlyMoveTheirAgent` and `TestEstimatedBudgetCountsNoSlowFreeStep` show the two costs, and
-are expected to fail.
+are expected to fail. So is `TestAnEstimatedBudgetChargesPaidCallsOf40MillisecondsThatReportNoUsage`.

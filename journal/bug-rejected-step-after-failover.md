@@ -29,3 +29,5 @@ can be blamed on a step. A cache that is less than eight times as fast as the mo
 `TestAnOutageCausesNoPauseAfterAFailover` gave the dispatcher the same reports as the first of these and required the opposite
 result. It now has the case that was reported: a lagging agent.
 `TestARejectedLastStepRepeatsNoSuccessfulCall` and `TestARejectedLastStepPausesTheRunAfterAFailover` are expected to fail.
+So are `TestARejectedStepOfACrowdRepeatsNoSuccessfulCall`, `TestARejectedLastStepPausesTheRunBehindACachingGateway`,
+`TestAnOutageWithinTheStepOfACrowdCausesNoPauseAfterAFailover` and `TestAnOutageWithinTheStepOfACrowdCausesNoPauseBehindACachingGateway`.

@@ -9,4 +9,4 @@ same effect.
 
 **Still open.** A backup may be restored on any cluster, which cannot know what the original spent later. No fix was tried.
 
-**Test.** `TestCallBudgetHoldsAcrossARestore` is expected to fail.
+**Tests.** `TestCallBudgetHoldsAcrossARestore` and `TestCallBudgetHoldsAcrossARestoreOfOlderDisks` are expected to fail.

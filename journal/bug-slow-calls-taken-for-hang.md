@@ -10,4 +10,4 @@ tell.
 
 **Still open.** Without that trial, a real hang would stop the run until `model.timeout`. No other fix was tried.
 
-**Test.** `TestSlowStepsThatShareAWorkerAreNotRepeated` is expected to fail.
+**Tests.** `TestSlowStepsThatShareAWorkerAreNotRepeated` and `TestSlowStepsThatShareAnEndpointAreNotRepeated` are expected to fail.

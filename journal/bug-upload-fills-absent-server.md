@@ -8,4 +8,4 @@
 
 **Remaining.** A coordinator that has never heard from the server cannot check it.
 
-**Test.** `TestStagingStopsWhileEveryDiskCanStillFlushIt`.
+**Test.** `TestStagingStopsWhileEveryDiskCanStillFlushIt`. `TestALargeUploadIsRefusedWhileADiskHasNeverBeenMeasured` is expected to fail.

@@ -1,0 +1,60 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/test/fixtures/knownbug"
+)
+
+func TestAnOutageAfterLongRejectionsOfOneStepCausesNoPause(t *testing.T) {
+	service := newServiceWithoutRuns(t, 4, 8)
+	service.addColdRun(20, 1000, buildModelAt("a"))
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if start.Agent == 7 {
+			return rejectCall(0)
+		}
+		return 2 * time.Second, &pb.CallReport{}
+	}
+	service.serveCalls(3 * time.Minute) // The others have then reached max_skew.
+	service.respond = buildRejection(0)
+	service.serveCalls(15 * time.Minute)
+	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+}
+
+// newServiceWithOutageInCrowd has a crowd of 20 whose model accepted 19 calls of its sixth step.
+func newServiceWithOutageInCrowd(t *testing.T) *service {
+	service, callCount := newServiceWithoutRuns(t, 4, 8), 0
+	service.addColdRun(20, 1, buildModelAt("a"))
+	service.injectFault(buildRejection(0), func(Start) bool {
+		callCount++
+		return callCount > 119
+	})
+	service.serveCalls(time.Minute)
+	return service
+}
+
+func TestAnOutageWithinTheStepOfACrowdCausesNoPauseAfterAFailover(t *testing.T) {
+	service := newServiceWithOutageInCrowd(t)
+	service.failOver().SetLastStep(6)
+	service.addWorker(1, 8)
+	service.serveCalls(15 * time.Minute)
+	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+}
+
+func TestAnOutageWithinTheStepOfACrowdCausesNoPauseBehindACachingGateway(t *testing.T) {
+	service := newServiceWithOutageInCrowd(t)
+	service.answerReplaysFromCache()
+	service.serveCalls(15 * time.Minute)
+	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+}
+
+func TestARejectedLastStepPausesTheRunBehindACachingGateway(t *testing.T) {
+	service := newServiceWithRejectedLaggard(t)
+	service.answerReplaysFromCache()
+	service.serveCalls(time.Hour)
+	require.Len(knownbug.ExpectFailure(t), service.Pauses, 1)
+}
