@@ -43,3 +43,7 @@ restores the default for its processes.
 **A late write.** `TestVerifyFiles_RewritesTheFilesThatDescribeTheLog` flipped a bit of `END` and sometimes found it intact. A replica saves
 its last commit index up to a second later, and in each of 8 traced failures that write had overwritten the bit. The test now applies the
 damage again only if the log was saved meanwhile. It passed 180 of 180 runs under the same load, and fails if `END` is not compared.
+
+**A salvage that did not happen.** The planted bug `salvage_without_index` escaped in 2 of 15 runs. Once, the damage halted the store, so a
+checkpoint replaced it and no salvage ran. Once, the replicas' conflict appeared after the scrub, and the case only timed out. The case now
+damages the index again after each checkpoint, and refuses a conflict in the cluster's status too. It then caught the bug in 36 of 36 runs.

@@ -187,20 +187,36 @@ func flipBitsOfMessageIndex(h *harness, server *cluster.Process) {
 	require.Positive(h.t, flipCount, "%s has no table of the message index", server.Name)
 }
 
-// divergencePattern matches a scrub's report that replicas differ, whether or not a majority of them agrees.
-const divergencePattern = `differs from the majority|no majority agrees`
+// divergencePattern matches a report that replicas differ, whether or not a majority of them agrees.
+const divergencePattern = `differs from the majority|no majority agrees|replicas of shard \d+ differ`
+
+// repairMessageIndex damages the leader's index. isSalvaged is false if a checkpoint has replaced the whole store,
+// which happens when the damage halts it.
+func repairMessageIndex(h *harness) (isSalvaged bool) {
+	leader := h.findLeader()
+	leader.Terminate()
+	directories := leader.FindFiles("shard-0/state-*")
+	flipBitsOfMessageIndex(h, leader)
+	leader.Start()
+	h.WaitUntilReady()
+	// A comparison would find and repair the omissions of a salvage, before or after this scrub.
+	require.NotRegexp(h.t, divergencePattern, fmt.Sprint(h.scrubCluster()))
+	h.WaitUntil("the cluster is healthy", func() bool {
+		err := h.runClusterCommand("status")
+		require.NotRegexp(h.t, divergencePattern, fmt.Sprint(err))
+		return err == nil
+	})
+	h.requireIntactReplicas()
+	return slices.Equal(directories, leader.FindFiles("shard-0/state-*"))
+}
 
 // salvageMessageIndex reads every inbox afterwards, since the run itself reads only the undelivered messages.
 func salvageMessageIndex(h *harness) {
 	flipBitsInAllReplicas(h)
-	leader := h.findLeader()
-	leader.Terminate()
-	flipBitsOfMessageIndex(h, leader)
-	leader.Start()
-	h.WaitUntilReady()
-	// A salvage may precede this scrub, which would then find and repair its omissions.
-	require.NotRegexp(h.t, divergencePattern, fmt.Sprint(h.scrubCluster()))
-	h.requireIntactReplicas()
+	const maxCheckpointCount = 8
+	for checkpointCount := 1; !repairMessageIndex(h); checkpointCount++ {
+		require.Less(h.t, checkpointCount, maxCheckpointCount, "no repair was a salvage")
+	}
 	lastStep := h.waitForStatus().MinStep
 	for _, call := range h.recorder.GetCalls(0) {
 		if call.Step > lastStep || call.Inbox.MessageCount == 0 {
