@@ -11,4 +11,10 @@ unknown](bug-failover-made-replies-free.md), because the shards' totals do not s
 **Still open.** A crash loses those reports as before, and an extension loses those of the milliseconds that it takes. The error is on the safe
 side. Trusting the records would bring back the overspending, and exact counts need a total for each worker and name in every ledger.
 
+The records' total cannot narrow that error. If `n` records without a report sum to `t`, as few as `t / max` of them may have had the name, and
+the bound is again `n * max`.
+
+The same loss makes the status total too low for calls without a record, such as a hedge that lost. In a unit test, one lost report of 900 tokens
+lowered the total from 2,200 to 1,300, while the exact budget counted 4,400.
+
 **Tests.** `TestExtensionSavesTheLedgerOfAnotherRunWithABudget`. `TestASavedCallWhoseReportAFailoverLosesCountsAtItsCost` is expected to fail.

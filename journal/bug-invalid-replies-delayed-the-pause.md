@@ -18,7 +18,13 @@ an address or credentials keep the longer search. The same case now makes 1,164 
 succeed when the fault begins, which cleared them. A worker is now cleared only by a call that started after the step's first refusal
 (`TestTheEarlierCallsOfFaultyWorkersDoNotClearThem`).
 
-In 21 simulated runs on 10 workers, pauses fell from 9 to 3 with 5 faulty workers, from 18 to 12 with 8, and from 21 to 15 with 9. The cost is a
-later pause when all 10 are faulty, after a mean of 382 invalid replies instead of 161. One faulty step still gets five attempts.
+On real processes with 200 agents, 0 of 3 runs paused instead of 3. In 21 simulated runs on 10 workers, pauses fell from 9 to 3 with 5 faulty workers,
+from 18 to 12 with 8, and from 21 to 15 with 9. The cost is a later pause when all 10 are faulty, after a mean of 382 invalid replies instead
+of 161. One faulty step still gets five attempts.
 
 **Still open.** Those remaining runs have at most 33 agents, and the five attempts at a step can all go to faulty workers.
+`TestInvalidRepliesOfMostWorkersPauseNoRunWithFewAgents` is expected to fail.
+
+A faulty URL also pauses the run while the other has an outage (`TestAFaultyURLPausesNoRunDuringAnOutageOfTheOther`, expected to fail). No fix was
+built. No URL works then, and the evidence equals that of a bug in the agents' code beside a dead URL. Waiting for the other URL would pay for
+invalid replies to every step until `retry_timeout`, unless those steps were also kept from the faulty one.

@@ -262,3 +262,29 @@ func TestManyAdjacentRejectedStepsOfASlowRunDoNotStopTheOthers(t *testing.T) {
 	service.injectFault(buildRejection(time.Minute), func(start Start) bool { return start.Agent/10 == 1 })
 	require.Greater(knownbug.ExpectFailure(t), service.serveCalls(5*time.Minute), 150)
 }
+
+func TestInvalidRepliesOfMostWorkersPauseNoRunWithFewAgents(t *testing.T) {
+	service := newServiceWithoutRuns(t, 10, 8)
+	service.addColdRun(20, 1000, buildModelAt("a"))
+	service.serveCalls(5 * time.Second)
+	service.injectFault(refusalsByName["not JSON"], func(start Start) bool { return start.Worker <= 8 })
+	service.serveCalls(time.Minute)
+	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+}
+
+func TestAFaultyURLPausesNoRunDuringAnOutageOfTheOther(t *testing.T) {
+	service := newServiceWithoutRuns(t, 8, 8)
+	service.addColdRun(200, 1000, buildModelAt("a", "b"))
+	service.serveCalls(5 * time.Second)
+	service.injectFault(refusalsByName["not JSON"], func(start Start) bool { return start.URLIndex == 0 })
+	service.serveCalls(20 * time.Second)
+	require.Empty(t, service.Pauses)
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if start.URLIndex == 0 {
+			return refusalsByName["not JSON"](start)
+		}
+		return rejectCall(0)
+	}
+	service.serveCalls(30 * time.Second)
+	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+}
