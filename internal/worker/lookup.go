@@ -29,7 +29,11 @@ const (
 // callLookupService repeats call until a server answers or ctx ends. Each attempt asks the leader of another shard.
 func (task *task) callLookupService(ctx context.Context, call func(grpc.ClientConnInterface) error) error {
 	router, backoff := task.session.worker.router, routing.NewRequestBackoff()
-	for shard := task.Shard; ; shard = (shard + 1) % task.session.link.ShardCount {
+	shard := task.Shard
+	if router.NeedsTunnel() { // A lookup reads other shards, and only the coordinator has tunnels.
+		shard = 0
+	}
+	for ; ; shard = (shard + 1) % task.session.link.ShardCount {
 		err := call(router.GetLeaderConnection(shard))
 		switch status.Code(err) {
 		case codes.OK, codes.NotFound, codes.FailedPrecondition, codes.InvalidArgument:

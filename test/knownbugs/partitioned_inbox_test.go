@@ -11,7 +11,6 @@ import (
 
 	"outstep/internal/world"
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -40,5 +39,5 @@ func TestInboxesArriveWhileTheMajoritiesOfTwoShardsArePartitioned(t *testing.T) 
 	hasAdvanced := pollUntil(15*time.Second, hasLastStep.Load)
 	c.HealNetwork()
 	c.runCommand("wait", "town")
-	require.True(knownbug.ExpectFailure(t), hasAdvanced, "step %d was not called in 15 s of the partition", lastStep)
+	require.True(t, hasAdvanced, "step %d was not called in 15 s of the partition", lastStep)
 }

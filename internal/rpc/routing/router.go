@@ -36,6 +36,8 @@ type Router struct {
 	searches singleflight.Group
 	// paths maps a node id to its latest knownPath.
 	paths sync.Map
+
+	needsTunnel atomic.Bool
 }
 
 // server is one address that a router dials.

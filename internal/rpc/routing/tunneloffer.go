@@ -59,11 +59,15 @@ func (tables *watchedTables) findLeaderWatch(shard int) (relay *tableWatch) {
 	return relay
 }
 
+// NeedsTunnel reports whether this worker knows a shard's leader that the coordinator reaches only through a tunnel.
+func (router *Router) NeedsTunnel() bool { return router.needsTunnel.Load() }
+
 func (tables *watchedTables) offerTunnels(ctx context.Context) {
 	offers := map[tunnelEnds]context.CancelFunc{}
 	for ctx.Err() == nil {
 		_, changed := tables.getLeader(0)
 		missing := tables.listMissingLinks()
+		tables.router.needsTunnel.Store(len(missing) > 0)
 		for ends, cancel := range offers {
 			if !missing[ends] {
 				cancel()
