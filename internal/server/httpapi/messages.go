@@ -65,7 +65,7 @@ func (handler *handler) serveUndeliveredMessages(writer http.ResponseWriter, req
 	if err != nil {
 		return err
 	}
-	writer.Header().Set(api.HistoryHeader, historyID)
+	writer.Header().Set(api.HistoryHeader, historyID.Header)
 	writeLines := func(ctx context.Context, output io.Writer) error {
 		err := handler.Cluster.ScanUndeliveredMessages(ctx, run, step, func(message *pb.Message) error {
 			line := convertMessage(ids[message.GetKey().GetRecipient()], message.ConvertToInboxMessage())
@@ -79,11 +79,7 @@ func (handler *handler) serveUndeliveredMessages(writer http.ResponseWriter, req
 			return explainScanError(err, step)
 		}
 		// Each page is a separate read, so only a second comparison shows that all are of one history.
-		finalID, err := handler.Cluster.GetHistoryID(ctx, run, api.Selection{LastStep: step})
-		if err == nil && !api.IsSameHistory(historyID, finalID) {
-			return newError(api.CodeUnavailable, "the run saved steps up to %d again during the read", step)
-		}
-		return err
+		return handler.Cluster.ConfirmHistoryID(ctx, run, historyID)
 	}
 	bufferBytes := messagePageBytes + scannedAgentBytes*len(ids)
 	return handler.writeStream(writer, request, run, bufferBytes, "application/x-ndjson", writeLines)

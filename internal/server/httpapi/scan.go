@@ -25,9 +25,13 @@ func (handler *handler) serveScan(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
+	historyID, err := handler.Cluster.GetHistoryID(request.Context(), run, scan.Selection)
+	if err != nil {
+		return err
+	}
 	writeRecords := func(ctx context.Context, output io.Writer) error {
 		var frame []byte
-		err := handler.Cluster.ScanSelection(ctx, run, scan, func(_ *world.Record, encoded []byte) error {
+		err := handler.Cluster.ScanHistory(ctx, run, scan, historyID, func(_ *world.Record, encoded []byte) error {
 			frame = appendFrame(frame[:0], encoded)
 			_, err := output.Write(frame)
 			return err
@@ -37,11 +41,7 @@ func (handler *handler) serveScan(writer http.ResponseWriter, request *http.Requ
 		}
 		return explainScanError(err, scan.LastStep)
 	}
-	historyID, err := handler.Cluster.GetHistoryID(request.Context(), run, scan.Selection)
-	if err != nil {
-		return err
-	}
-	writer.Header().Set(api.HistoryHeader, historyID)
+	writer.Header().Set(api.HistoryHeader, historyID.Header)
 	bufferBytes := selectedAgentBytes * scan.CountAgents(0)
 	if slices.Contains(strings.Fields(strings.ReplaceAll(request.Header.Get("Accept-Encoding"), ",", " ")), "zstd") {
 		writer.Header().Set("Content-Encoding", "zstd")

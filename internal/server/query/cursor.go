@@ -45,6 +45,8 @@ type scanCursor struct {
 	stream        *scanStream
 	// history is that of the first stream with a batch.
 	history *scanHistory
+	// historyID, unless nil, is the id that the reader was given.
+	historyID *HistoryID
 	// sources is shared by the cursors of one scan.
 	sources recordSources
 }
@@ -99,7 +101,11 @@ func checkOpenedCursors(ctx context.Context, openErr error, opened ...*scanCurso
 		}
 	}
 	first := opened[0]
-	return cmp.Or(first.cluster.checkReadHistory(ctx, first.run, first.selection.LastStep, first.sources), openErr)
+	openings, err := first.cluster.checkReadHistory(ctx, first.run, first.selection.LastStep, first.sources)
+	if err := cmp.Or(err, openErr); err != nil || first.historyID == nil {
+		return err
+	}
+	return first.cluster.confirmOpenings(ctx, first.run, first.historyID, openings)
 }
 
 func (cursor *scanCursor) buildRequest() *pb.ScanRecordsRequest {

@@ -44,14 +44,26 @@ type historyConditions struct {
 
 // CheckHistory returns an *api.Error unless the shards hold one history up to and including lastStep.
 func (cluster *Cluster) CheckHistory(ctx context.Context, run *pb.Run, lastStep world.Step) error {
+	_, err := cluster.checkQuorumHistory(ctx, run, lastStep)
+	return err
+}
+
+// checkQuorumHistory is CheckHistory, and also returns the opening of each shard that it has read.
+func (cluster *Cluster) checkQuorumHistory(
+	ctx context.Context, run *pb.Run, lastStep world.Step,
+) (map[int]pb.Opening, error) {
+	openings := map[int]pb.Opening{}
 	if cluster.GetShardCount() == 1 {
-		return nil
+		return openings, nil
 	}
-	_, inconsistency, err := cluster.readHistory(ctx, run)
-	if inconsistency == nil || lastStep <= inconsistency.CommonStep {
-		return err
+	shards, inconsistency, err := cluster.readHistory(ctx, run)
+	if inconsistency != nil && lastStep > inconsistency.CommonStep {
+		return nil, &api.Error{Code: api.CodeInvalidState, Message: inconsistency.FormatReason(run)}
 	}
-	return &api.Error{Code: api.CodeInvalidState, Message: inconsistency.FormatReason(run)}
+	for shard, progress := range shards {
+		openings[shard] = progress.GetOpening()
+	}
+	return openings, err
 }
 
 // recordSources has, by shard, the replica that has served records.
@@ -59,15 +71,15 @@ type recordSources map[int]shardReader
 
 var errSourceFailed = errors.New("the replica that served the records has not sent its lineage")
 
-// checkReadHistory is CheckHistory, but needs no quorum if sources and one replica of each other shard agree.
+// checkReadHistory is checkQuorumHistory, but needs no quorum if sources and one replica of each other shard agree.
 func (cluster *Cluster) checkReadHistory(
 	ctx context.Context, run *pb.Run, lastStep world.Step, sources recordSources,
-) error {
+) (map[int]pb.Opening, error) {
 	openings, err := cluster.compareReplicas(ctx, run, sources)
 	if err == nil && openings == nil || errors.Is(err, errSourceFailed) {
-		return cluster.CheckHistory(ctx, run, lastStep)
+		return cluster.checkQuorumHistory(ctx, run, lastStep)
 	}
-	return err
+	return openings, err
 }
 
 type comparisonResult struct {
@@ -144,25 +156,6 @@ func (cluster *Cluster) readStaleLineage(
 	return readShard(ctx, cluster, shard, 0, func(ctx context.Context, reader shardReader) (*pb.Progress, error) {
 		return reader.GetProgress(ctx, request)
 	})
-}
-
-// GetHistoryID returns a value that changes if the selected records may have changed, so that a client can resume a
-// scan. Besides a rewind, the cause may be a restore of all shards, which leaves them consistent on another branch.
-// Each branch begins with a generation or a reopening, and one that began at or above the last step has saved no
-// selected record.
-func (cluster *Cluster) GetHistoryID(ctx context.Context, run *pb.Run, selection api.Selection) (string, error) {
-	progress, err := cluster.GetShardLineage(ctx, 0, world.RunUID(run.GetUid()))
-	if err != nil {
-		return "", err
-	}
-	var lastWriter uint64
-	for _, generation := range progress.GetLineage().GetGenerations() {
-		if world.Step(generation.GetMinStep()) < selection.LastStep {
-			lastWriter = generation.ComputeBranchID(int32(selection.LastStep))
-		}
-	}
-	isWriterDropped := lastWriter == 0 && progress.GetLineage().GetTruncated()
-	return api.FormatHistoryID(run.GetRewindGeneration(), lastWriter, isWriterDropped), nil
 }
 
 // readHistory returns each shard's progress, or nil for a shard that has lost the run.

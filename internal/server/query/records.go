@@ -60,7 +60,7 @@ func (cluster *Cluster) readRecord(
 	}
 	checked, isChecked := comparison.openings[shard]
 	if !isChecked || checked != opening {
-		if err := cluster.checkReadHistory(ctx, run, key.Step, recordSources{shard: batch.source}); err != nil {
+		if _, err := cluster.checkReadHistory(ctx, run, key.Step, recordSources{shard: batch.source}); err != nil {
 			return nil, err
 		}
 	}

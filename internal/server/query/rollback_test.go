@@ -77,7 +77,7 @@ func TestTheHistoryIDChangesOnAnotherBranchButNotWithTheAgeOfItsWriter(t *testin
 				f.readers.Store(uint64(1), lineageNode{&f.local, lineage})
 				id, err := f.GetHistoryID(t.Context(), f.run, api.Selection{LastStep: 5, AllowUnsaved: allowsUnsaved})
 				require.NoError(t, err)
-				return id
+				return id.Header
 			}
 			first := getID(&pb.Generation{Id: 1}, false)
 			require.True(t, api.IsSameHistory(first, getID(&pb.Generation{Id: 2, MinStep: 5}, true)))

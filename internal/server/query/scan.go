@@ -22,7 +22,7 @@ func (cluster *Cluster) ScanRecords(
 ) error {
 	request := &api.ScanRequest{Selection: api.Selection{FirstStep: firstStep, LastStep: lastStep, Omitted: omitted}}
 	expected := world.AgentStep{Step: firstStep}
-	err := cluster.scanShards(ctx, run, request, false, func(record *world.Record, encoded []byte) error {
+	err := cluster.scanShards(ctx, run, request, nil, false, func(record *world.Record, encoded []byte) error {
 		if record.AgentStep != expected {
 			return fmt.Errorf("the shards returned record %+v instead of %+v", record.AgentStep, expected)
 		}
@@ -42,7 +42,14 @@ func (cluster *Cluster) ScanRecords(
 func (cluster *Cluster) ScanSelection(
 	ctx context.Context, run *pb.Run, request *api.ScanRequest, visit world.RecordVisitor,
 ) error {
-	return cluster.scanShards(ctx, run, request, true, visit)
+	return cluster.ScanHistory(ctx, run, request, nil, visit)
+}
+
+// ScanHistory is ScanSelection, but fails with Unavailable before a record whose history is not id, unless nil.
+func (cluster *Cluster) ScanHistory(
+	ctx context.Context, run *pb.Run, request *api.ScanRequest, id *HistoryID, visit world.RecordVisitor,
+) error {
+	return cluster.scanShards(ctx, run, request, id, true, visit)
 }
 
 // ScanStoredRecords is ScanSelection for all agents, and accepts clocks below lastStep. It visits every step
@@ -55,14 +62,14 @@ func (cluster *Cluster) ScanStoredRecords(
 }
 
 func (cluster *Cluster) scanShards(
-	ctx context.Context, run *pb.Run, request *api.ScanRequest, asStored bool, visit world.RecordVisitor,
+	ctx context.Context, run *pb.Run, request *api.ScanRequest, id *HistoryID, asStored bool, visit world.RecordVisitor,
 ) error {
 	var cursors []*scanCursor
 	sources := recordSources{}
 	for _, shard := range cluster.listScannedShards(run, request.Shards) {
 		cursors = append(cursors, &scanCursor{
 			cluster: cluster, shard: shard, run: run, selection: request.Selection,
-			asStored: asStored, maxBatchBytes: world.MaxBatchBytes, sources: sources,
+			asStored: asStored, maxBatchBytes: world.MaxBatchBytes, historyID: id, sources: sources,
 		})
 	}
 	next, err := mergeShards(ctx, cursors, world.AgentStep{Agent: request.ResumeAgent, Step: request.ResumeStep}, visit)
