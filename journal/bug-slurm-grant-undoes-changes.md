@@ -13,3 +13,10 @@ settings and submitting them again would lose a change in between.
 **Cost.** `SubmitRequest` has the new field `is_budget_only`.
 
 **Tests.** `TestABudgetGrantOfTheSlurmScriptKeepsAChangedSetting` and `TestABudgetOnlyResubmissionKeepsAllOtherSettings`.
+
+**The budget itself.** A grant still replaced a budget that `submit --set` had changed, so a run whose budget was lowered from 6 calls to 4 made 6.
+The status now has the field `budget`. The script takes any amount there that it has not submitted as the new whole budget, and looks again directly
+before each grant. `TestTheSlurmScriptKeepsABudgetThatWasChangedDuringTheJob` covers a lowered and a raised budget.
+
+**Remaining.** The script cannot see a change to exactly the amount that it has granted, or one between that last look and the grant. Both need the
+coordinator to store the grant apart from the budget, which was not attempted.

@@ -45,6 +45,8 @@ tls=(--tls-ca "$job_directory/server.pem")
 step_flags=(--overlap --nodes=1 --ntasks=1 "--cpus-per-task=$SLURM_CPUS_PER_TASK")
 server_hosts=("${hosts[@]:0:SERVER_COUNT}") server_pids=() worker_pids=() peers=""
 is_continued=false status="" lost_amounts="" limits=""
+# known_limits has each amount that the run may have unless an operator has changed its budgets.
+known_limits=""
 
 # replace_file durably and atomically gives a file in the current directory the given content.
 replace_file() {
@@ -269,6 +271,37 @@ submit_with_ancestor() {
 	return "$exit_status"
 }
 
+has_spent_budget() { [[ $(compute_amounts 'available > 0' | cut -f2) == *0* ]]; }
+
+# adopt_budgets takes each amount in status that an operator has submitted as a whole budget. It fails if there is none.
+adopt_budgets() {
+	local current adopted
+	current=$(read_amounts budget <<<"$status")
+	adopted=$(awk -F '\t' '
+		NF { amount = sprintf("%.15g", $2) }
+		NF && source == "budgets" { budgets[$1] = $2 }
+		NF && source == "known" { is_known[$1, amount] = 1 }
+		NF && source == "current" {
+			print $1 "\t" (is_known[$1, amount] ? budgets[$1] : $2)
+			if (!is_known[$1, amount]) is_changed = 1
+			delete budgets[$1]
+		}
+		END { for (name in budgets) is_changed = 1; exit !is_changed }' source=budgets <(echo "$budgets") \
+		source=known <(echo "$known_limits") source=current <(echo "$current")) || return
+	budgets=$adopted known_limits=$current limits=""
+	if has_spent_budget; then
+		is_stop_requested=true
+	fi
+}
+
+# grant_limits submits limits, unless an operator has changed a budget meanwhile. A failed submission may still apply.
+grant_limits() {
+	status=$(run_command status "$run_id" --json) || return
+	! adopt_budgets || return 0
+	known_limits+=$'\n'$limits
+	submit_run "$limits" --budget-only && known_limits=$limits
+}
+
 # raise_limits adds a part to each limit of which less than half a part remains, or that has paused the run.
 # It fails if the limits did not rise.
 raise_limits() {
@@ -276,8 +309,7 @@ raise_limits() {
 	limits=$(REASON=$(read_field reason <<<"$status") compute_amounts 'min(available, \
 		index(ENVIRON["REASON"], "the budget for " substr($1, 2, length($1) - 2) " is reached") ? \
 			max(limit, usage) + part : usage + part / 2 > limit ? usage + part : limit)')
-	if [[ $limits == "$previous_limits" ]] || ! record_spending 'lost + max(limit, usage)' ||
-		! submit_run "$limits" --budget-only; then
+	if [[ $limits == "$previous_limits" ]] || ! record_spending 'lost + max(limit, usage)' || ! grant_limits; then
 		limits=$previous_limits
 		return 1
 	fi
@@ -317,6 +349,8 @@ follow_run() {
 		restart_servers
 		if ! status=$(run_command status "$run_id" --json); then
 			sleep 2
+		elif adopt_budgets; then
+			echo "Continuing with the budgets that were submitted during this job."
 		elif [[ $(read_field reason <<<"$status") == "the budget for "*" is reached"* ]] && ! is_stopping; then
 			# A resume is refused until the limits allow a call.
 			run_command resume "$run_id" 2>/dev/null || raise_limits || return 0
@@ -356,12 +390,13 @@ if $is_continued || [[ -e $backup_file ]]; then
 	status=$(run_command status "$run_id" --json)
 fi
 $is_continued || lost_amounts=$(compute_amounts 'max(0, spent - usage)')
-if [[ $(compute_amounts 'available > 0' | cut -f2) == *0* ]]; then
+if has_spent_budget; then
 	echo "Earlier jobs may have spent a whole budget; see $spent_file. Raise model.budget to continue." >&2
 	exit 1
 fi
 limits=$(compute_amounts 'min(available, usage + part)')
 submit_with_ancestor
+known_limits=$limits
 # From here on, an error leaves the data directories, which may hold steps that the backup lacks.
 trap stop_steps EXIT
 record_cluster "$backup_file"
@@ -372,6 +407,7 @@ fi
 start_workers
 follow_run
 wait_for_calls
+status=$(run_command status "$run_id" --json) && adopt_budgets || true
 available=$(compute_amounts available) # The backup has the whole budgets.
 [[ $limits == "$available" ]] || submit_run "$available" --budget-only || true
 write_backup

@@ -487,6 +487,7 @@ components:
         rejected_response: {type: string}
         agents_digest: {type: string, description: The hexadecimal SHA-256 of the submitted initial states and carried messages}
         rewind_id: {type: string, description: Changes with each rewind}
+        budget: {type: object, additionalProperties: {type: number}, description: The current model.budget}
         rerun_usage: {type: object, additionalProperties: {type: number}, description: What verify --rerun has spent or reserved of each budget}
         model_changes: {type: array, items: {$ref: "#/components/schemas/ModelChange"}}
         activity: {oneOf: [{$ref: "#/components/schemas/Activity"}, {type: "null"}]}

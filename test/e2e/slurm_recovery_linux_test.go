@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/storage/backupfile"
+	"outstep/test/fixtures/longtest"
 )
 
 // startHoldingModel holds the calls of heldStep until release is closed.
@@ -169,4 +171,27 @@ func TestABudgetGrantOfTheSlurmScriptKeepsAChangedSetting(t *testing.T) {
 	settings := header.GetRun().GetSpec().GetModel()
 	require.NotNil(t, settings)
 	require.Contains(t, settings.GetTimeout().String(), timeoutSeconds)
+}
+
+func TestTheSlurmScriptKeepsABudgetThatWasChangedDuringTheJob(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	for name, budget := range map[string]int{"lowered": 4, "raised": 9} {
+		t.Run(name, func(t *testing.T) {
+			site := newSlurmSite(t)
+			site.variables = []string{"BUDGET_PARTS=2", "BACKUP_SECONDS=3600"}
+			model, release := startHoldingModel(t, 1)
+			scenarioPath := editScenario(t, model.writeScenario(t, 12, buildAgentLines(1)...),
+				"kind: http", "kind: http\n  budget: {calls: 6}")
+			job := site.startJob(scenarioPath, "town")
+			model.waitForCalls(t, 1)
+			site.runInJob(fmt.Sprint("submit ", scenarioPath, " --run-id town --set model.budget.calls=", budget))
+			waitUntil(t, "the job grants a part of the new budget", func() bool {
+				return !strings.Contains(site.runInJob("status town --json"), `"calls": 9`)
+			})
+			close(release)
+			job.requireExit(1, "is reached")
+			require.Len(t, model.getCalls(), budget)
+		})
+	}
 }

@@ -83,6 +83,8 @@ type RunStatus struct {
 	TimeFraction float64 `json:"time_fraction"`
 	// PauseStep, unless 0, is the step at which every agent stops.
 	PauseStep world.Step `json:"pause_step"`
+	// Budget is the current model.budget.
+	Budget map[string]float64 `json:"budget"`
 	// RerunUsage is what verify --rerun has spent or reserved of each budget. Usage excludes it.
 	RerunUsage map[string]float64 `json:"rerun_usage"`
 	// AgentsDigest is the hexadecimal SHA-256 of the submitted initial states and carried messages.

@@ -133,7 +133,7 @@ func buildStatus(
 		SavedSteps: progress.GetSavedSteps(), IdleSteps: progress.GetIdleSteps(),
 		ReusedSteps: progress.GetReusedSteps(),
 		LastError:   activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
-		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{},
+		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{}, Budget: spec.GetModel().GetBudget(),
 	}
 	result.AgentsDigest = fmt.Sprintf("%x", run.GetAgentsDigest())
 	result.RewindID = fmt.Sprintf("%016x", run.GetRewindGeneration())
