@@ -21,8 +21,7 @@ A stream without any batch no longer counts as one of another history.
 disks are then the same as in a plain outage, so only a refusal in both cases is correct. Using a reopening's `min_step` would fail exports of
 the latest step at ordinary elections, because the coordinator's clocks lag. The shard's own lowest clock falls only in a rollback.
 
-**Limit.** The history id changes when shard 0 lists the reopening, one commit after the shard has begun to save again. An export that begins
-in between, at a step that was completed in between, reports a rewind after an ordinary election.
+The id [lagged behind a reopening](bug-history-id-lagged-behind-reopening.md) at first.
 
 **Cost.** An election in any shard can restart the backup of a running run, as a failover already did. A scan of unsaved steps cannot resume across an election.
 While no replica of one shard answers, the records of the other shards get 503 too. One replica without a quorum is enough.
@@ -33,4 +32,3 @@ While no replica of one shard answers, the records of the other shards get 503 t
 
 `TestMixedHistoriesStayUnreadableWhileAShardIsDown`, `TestAPointReadNeedsOneReplicaOfEveryShard` and
 `TestTheHistoryIDChangesIfAReopenedShardSavesASelectedStepAgain` cover the last two rows. The last row was not reproduced on real processes.
-`TestTheHistoryIDChangesBeforeShardZeroListsAReopening` is expected to fail.
