@@ -11,9 +11,9 @@ the true blocker.
 
 **Idle agents.** One that can wake is seen at its last saved step, although its region may have derived later ones. The scan now prefers any
 other laggard within reach. An idle agent that has a blocker of its own has derived nothing, so only the end of a chain can be wrong. Such a request
-gets 503, which the command repeats. Asking the regions to save their deferred steps would instead let a dashboard slow a run.
+got 503 [at first](bug-explain-timed-out-with-regions.md). Asking the regions to save their deferred steps would instead let a dashboard slow a run.
 
-**Cost.** Under `max_neighbors`, `explain` always scans all agents, and its chain can be longer. With regions and idle agents, it can wait.
+**Cost.** Under `max_neighbors`, `explain` always scans all agents, and its chain can be longer.
 
 **Tests.** `TestGetBlockerNamesNoLaggardBeyondMaxNeighborsWithoutAnIndex`, `TestGetBlockerNamesNoIdleAgentThatItsRegionHasAdvanced` and
 `TestExplanationEndsAtNoIdleAgentThatARegionMayHaveAdvanced`.

@@ -532,7 +532,7 @@ components:
       properties:
         agent_id: {type: string}
         step: {type: integer}
-        phase: {type: string, enum: [blocked, throttled, ready, running, saving, backoff, paused, completed]}
+        phase: {type: string, enum: [blocked, throttled, ready, running, saving, backoff, paused, completed, unknown]}
         worker: {type: string}
         age_seconds: {type: number, description: "The time since the step's first attempt began, or 0"}
         failure_count: {type: integer}

@@ -1248,7 +1248,7 @@ type StepStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	AgentId string                 `protobuf:"bytes,1,opt,name=agent_id,json=agentId,proto3" json:"agent_id,omitempty"`
 	Step    int32                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	// One of blocked, throttled, ready, running, saving, backoff, paused, completed.
+	// One of blocked, throttled, ready, running, saving, backoff, paused, completed, unknown.
 	Phase string `protobuf:"bytes,3,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The worker of the step's oldest call, if it has one.
 	Worker string `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`

@@ -81,17 +81,20 @@ func (core *Core) ExplainAgent(now time.Duration, uid world.RunUID, agent world.
 	if agent < 0 || int(agent) >= len(run.load.ids) {
 		return nil, catalog.NewRefusal(catalog.NotFound, "the run has no agent with index %d", agent)
 	}
-	for explanation, isBlocker := new(pb.Explanation), false; ; {
+	var chain []*pb.StepStatus
+	for certainCount, isBlocker := 0, false; ; {
 		step := run.getStepStatus(now, agent)
-		explanation.Chain = append(explanation.Chain, run.convertStepStatus(step))
+		chain = append(chain, run.convertStepStatus(step))
+		if !isBlocker || !run.load.board.MayHaveUnknownSteps(agent) {
+			certainCount = len(chain)
+		}
 		if step.Phase != dispatch.PhaseBlocked && step.Phase != dispatch.PhaseThrottled {
-			// A region may have advanced the last blocker. That ends with its next save, or with the regions
-			// of a run that stalls.
-			if isBlocker && step.Phase == dispatch.PhaseSaving && run.load.board.MayHaveUnknownSteps(agent) {
-				return nil, catalog.NewRefusal(catalog.Unavailable,
-					"the idle steps of agent %q, a possible blocker, are not saved yet", run.load.ids[agent])
+			// A region may have advanced the last blocker, and then the idle ones that seem to wait for it.
+			if step.Phase == dispatch.PhaseSaving && certainCount < len(chain) {
+				chain = chain[:certainCount]
+				chain[certainCount-1].Phase, chain[certainCount-1].Cause = string(dispatch.PhaseUnknown), ""
 			}
-			return explanation, nil
+			return &pb.Explanation{Chain: chain}, nil
 		}
 		agent, isBlocker = step.Blocker, step.Phase == dispatch.PhaseBlocked
 	}

@@ -179,6 +179,16 @@ func TestRunHasNoRegionsWhileItSpeculates(t *testing.T) {
 	}
 }
 
+// explainAgent returns the agent id and the phase of each step in the chain.
+func (f *regionFixture) explainAgent(agent world.AgentIndex) (rows []string) {
+	explanation, err := f.core.ExplainAgent(f.now, runUID, agent)
+	require.NoError(f, err)
+	for _, step := range explanation.Chain {
+		rows = append(rows, step.AgentId+" "+step.Phase)
+	}
+	return rows
+}
+
 func TestExplanationNamesBlockersWithoutAnIndex(t *testing.T) {
 	f := startDelegatedRun(t)
 	for _, agent := range []world.AgentIndex{1, 2, 19, 20, 21, 20} {
@@ -187,13 +197,7 @@ func TestExplanationNamesBlockersWithoutAnIndex(t *testing.T) {
 	for agent, expected := range map[world.AgentIndex][]string{
 		0: {"00 ready"}, 1: {"01 blocked", "00 ready"}, 2: {"02 blocked", "03 ready"}, 20: {"20 throttled", "00 ready"},
 	} {
-		explanation, err := f.core.ExplainAgent(f.now, runUID, agent)
-		require.NoError(t, err)
-		var actual []string
-		for _, step := range explanation.Chain {
-			actual = append(actual, step.AgentId+" "+step.Phase)
-		}
-		require.Equal(t, expected, actual)
+		require.Equal(t, expected, f.explainAgent(agent))
 	}
 	require.True(t, f.hasRegions())
 }
@@ -209,9 +213,12 @@ func TestExplanationEndsAtNoIdleAgentThatARegionMayHaveAdvanced(t *testing.T) {
 	for _, agent := range []world.AgentIndex{waiter, sleeper, 2, 3, 4, waiter} {
 		f.saveNextStep(agent)
 	}
-	_, err := f.core.ExplainAgent(f.now, runUID, waiter)
-	require.ErrorContains(t, err, `the idle steps of agent "01", a possible blocker, are not saved yet`)
+	require.Equal(t, []string{"00 unknown"}, f.explainAgent(waiter))
 	require.True(t, f.hasRegions())
+	for range maxSlowIntervalCount + 1 {
+		f.runInterval(0)
+	}
+	require.NotContains(t, f.explainAgent(waiter), "00 unknown", "the regions of a stalled run are revoked")
 }
 
 func TestCallBudgetIsExactAndPausesADelegatedRun(t *testing.T) {

@@ -35,6 +35,8 @@ const (
 	PhaseBackoff   Phase = "backoff"
 	PhasePaused    Phase = "paused"
 	PhaseCompleted Phase = "completed"
+	// PhaseUnknown replaces PhaseBlocked if only a region knows whether the blocker has advanced.
+	PhaseUnknown Phase = "unknown"
 )
 
 // StepStatus describes an agent's next step, or its last if it has completed.
