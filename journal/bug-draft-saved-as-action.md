@@ -16,7 +16,7 @@ words for the answer.
 abbreviation as the end of a sentence. Neither does now.
 
 **A second regression.** The list of answer words was so short that `Next action:`, `Decision:` and the agent's own name were refused, and a
-model that kept its label paused the run. The list now has the usual words of such labels in ten languages, and the words of the agent's id.
+model that kept its label paused the run. The list now has the usual words of such labels in eleven languages, and the words of the agent's id.
 `TestReply_LabelOfTheAnswerOrOfItsAgentIsAccepted` and `TestObjectUnderAHarmlessLabelIsSaved` cover it. Accepting a label that survives a
 retry was rejected on paper, since a model can repeat a draft too.
 
@@ -26,3 +26,4 @@ retry was rejected on paper, since a model can repeat a draft too.
 **Remaining.** "Das ist nur ein erster Entwurf." and "Das ist meine Antwort." differ only in meaning. A rule that refuses the first without knowing the
 language also refuses the second, and the guide promises that whole sentences are accepted, which a prompt that asks for reasoning needs.
 `TestSentenceThatAnnouncesADraftInAnotherLanguageIsRecognized` is expected to fail.
+A harmless label with an unlisted word cannot be told from that of a draft either, so `TestAnUnusualHarmlessLabelIsAccepted` is too.

@@ -20,3 +20,4 @@ before each grant. `TestTheSlurmScriptKeepsABudgetThatWasChangedDuringTheJob` co
 
 **Remaining.** The script cannot see a change to exactly the amount that it has granted, or one between that last look and the grant. Both need the
 coordinator to store the grant apart from the budget, which was not attempted.
+`TestTheSlurmScriptKeepsABudgetThatWasLoweredToItsGrant` is expected to fail.

@@ -13,7 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/pb"
 	"outstep/internal/storage/backupfile"
+	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -32,6 +34,18 @@ func startHoldingModel(t *testing.T, heldStep int) (_ *mockModel, release chan s
 func (site *slurmSite) runInJob(arguments string) string {
 	return site.startShell("-c",
 		". outstep-1-*/environment && outstep "+arguments+" --tls-ca outstep-1-*/server.pem").requireExit(0)
+}
+
+// readBackupModel returns the model settings in the backup of run "town".
+func (site *slurmSite) readBackupModel() *pb.Model {
+	file, err := os.Open(filepath.Join(site.submitDirectory, "town.backup"))
+	require.NoError(site.t, err)
+	defer file.Close()
+	header, err := backupfile.CheckFile(file)
+	require.NoError(site.t, err)
+	settings := header.GetRun().GetSpec().GetModel()
+	require.NotNil(site.t, settings)
+	return settings
 }
 
 func (site *slurmSite) killJob(job *process) {
@@ -163,14 +177,7 @@ func TestABudgetGrantOfTheSlurmScriptKeepsAChangedSetting(t *testing.T) {
 	site.runInJob("submit " + scenarioPath + " --run-id town --set model.timeout=" + timeoutSeconds + "s")
 	close(release)
 	job.requireExit(0)
-	file, err := os.Open(filepath.Join(site.submitDirectory, "town.backup"))
-	require.NoError(t, err)
-	defer file.Close()
-	header, err := backupfile.CheckFile(file)
-	require.NoError(t, err)
-	settings := header.GetRun().GetSpec().GetModel()
-	require.NotNil(t, settings)
-	require.Contains(t, settings.GetTimeout().String(), timeoutSeconds)
+	require.Contains(t, site.readBackupModel().GetTimeout().String(), timeoutSeconds)
 }
 
 func TestTheSlurmScriptKeepsABudgetThatWasChangedDuringTheJob(t *testing.T) {
@@ -194,4 +201,18 @@ func TestTheSlurmScriptKeepsABudgetThatWasChangedDuringTheJob(t *testing.T) {
 			require.Len(t, model.getCalls(), budget)
 		})
 	}
+}
+
+func TestTheSlurmScriptKeepsABudgetThatWasLoweredToItsGrant(t *testing.T) {
+	site := newSlurmSite(t)
+	site.variables = []string{"BUDGET_PARTS=2"}
+	model, release := startHoldingModel(t, 1)
+	scenarioPath := editScenario(t, model.writeScenario(t, 1, buildAgentLines(1)...),
+		"kind: http", "kind: http\n  budget: {calls: 200000}")
+	job := site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 1)
+	site.runInJob("submit " + scenarioPath + " --run-id town --set model.budget.calls=100000")
+	close(release)
+	job.requireExit(0)
+	require.Equal(knownbug.ExpectFailure(t), map[string]float64{"calls": 100000}, site.readBackupModel().GetBudget())
 }

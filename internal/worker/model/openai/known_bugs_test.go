@@ -1,0 +1,14 @@
+package openai
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/knownbug"
+)
+
+func TestAnUnusualHarmlessLabelIsAccepted(t *testing.T) {
+	_, err := parseReply("Seuraava toiminto:\n"+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3})
+	require.NoError(knownbug.ExpectFailure(t), err)
+}
