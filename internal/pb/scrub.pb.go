@@ -519,8 +519,10 @@ type ScrubTask struct {
 	Conflict string `protobuf:"bytes,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// The store_ids of the last pass in which all voters agreed.
 	AgreedStoreIds map[uint64]string `protobuf:"bytes,5,rep,name=agreed_store_ids,json=agreedStoreIds,proto3" json:"agreed_store_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The voters at a conflict that have not since agreed with all others in every range. Ascending.
+	DisputedNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=disputed_node_ids,json=disputedNodeIds,proto3" json:"disputed_node_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ScrubTask) Reset() {
@@ -584,6 +586,13 @@ func (x *ScrubTask) GetConflict() string {
 func (x *ScrubTask) GetAgreedStoreIds() map[uint64]string {
 	if x != nil {
 		return x.AgreedStoreIds
+	}
+	return nil
+}
+
+func (x *ScrubTask) GetDisputedNodeIds() []uint64 {
+	if x != nil {
+		return x.DisputedNodeIds
 	}
 	return nil
 }
@@ -791,13 +800,14 @@ const file_outstep_v1_scrub_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x15.outstep.v1.ScrubTaskR\x05value:\x028\x01\x1a\\\n" +
 	"\x10DivergencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.outstep.v1.DivergenceReportR\x05value:\x028\x01\"\xbf\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.outstep.v1.DivergenceReportR\x05value:\x028\x01\"\xeb\x02\n" +
 	"\tScrubTask\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\acurrent\x18\x02 \x01(\v2\x15.outstep.v1.ScrubPassR\acurrent\x121\n" +
 	"\bprevious\x18\x03 \x01(\v2\x15.outstep.v1.ScrubPassR\bprevious\x12\x1a\n" +
 	"\bconflict\x18\x04 \x01(\tR\bconflict\x12S\n" +
-	"\x10agreed_store_ids\x18\x05 \x03(\v2).outstep.v1.ScrubTask.AgreedStoreIdsEntryR\x0eagreedStoreIds\x1aA\n" +
+	"\x10agreed_store_ids\x18\x05 \x03(\v2).outstep.v1.ScrubTask.AgreedStoreIdsEntryR\x0eagreedStoreIds\x12*\n" +
+	"\x11disputed_node_ids\x18\x06 \x03(\x04R\x0fdisputedNodeIds\x1aA\n" +
 	"\x13AgreedStoreIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x06\n" +

@@ -359,6 +359,7 @@ func copyDuringConflict(h *harness) {
 	replaceDisks(h, followers[0])
 	h.WaitUntilReady()
 	require.Regexp(h.t, conflictPattern, h.scrubCluster())
+	require.NotContains(h.t, h.scrubCluster().Error(), "is corrupt")
 	require.Empty(h.t, followers[1].FindFiles("shard-0/damaged/*"))
 	replaceDisks(h, followers[1])
 	h.requireRepair()

@@ -139,19 +139,40 @@ func (step *comparison) recordResult() {
 		return
 	}
 	task.Conflict = ""
-	if len(pass.CorruptionCauses) == 0 {
+	// A skipped range may be the one in which the disputed replicas differ.
+	mayDiffer := pass.ChangingRangeCount > 0 && slices.ContainsFunc(task.DisputedNodeIds, step.isVoter)
+	if len(pass.CorruptionCauses) == 0 && !mayDiffer {
 		task.AgreedStoreIds = pass.StoreIds
+		task.DisputedNodeIds = slices.DeleteFunc(task.DisputedNodeIds, step.isVoter)
 	}
+}
+
+func (step *comparison) isVoter(nodeID uint64) bool { return slices.Contains(step.voterIDs, nodeID) }
+
+// excludeVoters returns the voters that are in none of excludedIDs.
+func (step *comparison) excludeVoters(excludedIDs ...[]uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(step.voterIDs), func(nodeID uint64) bool {
+		return slices.Contains(slices.Concat(excludedIDs...), nodeID)
+	})
 }
 
 // recordConflict keeps the first conflict of the pass.
 func (step *comparison) recordConflict(conflict string) {
 	step.pass.Conflict = cmp.Or(step.pass.Conflict, conflict)
 	step.task.Conflict = step.pass.Conflict
+	step.task.DisputedNodeIds = addNodeIDs(step.task.DisputedNodeIds, step.voterIDs...)
 }
 
 func (step *comparison) recordVerdict(result verdict) {
 	pass, content := step.pass, store.DescribeRange(result.shortest)
+	// A majority that needs a new copy shows only that replicas differ, and not which of them is wrong.
+	independentIDs := step.excludeVoters(result.divergentIDs, pass.CopiedNodeIds)
+	if len(result.divergentIDs) > 0 && len(independentIDs) < step.getMajority() {
+		step.recordConflict(fmt.Sprintf("servers %v differ from the others in %s, and either side may be correct, "+
+			"because servers %v are new copies and may share an error of their source",
+			result.divergentIDs, content, pass.CopiedNodeIds))
+		return
+	}
 	for _, nodeID := range result.divergentIDs {
 		addCause(&pass.DivergenceCauses, nodeID, "it differs from the majority in "+content)
 	}
@@ -171,13 +192,9 @@ func (step *comparison) recordVerdict(result verdict) {
 // For the same reason, a new copy does not count toward that majority.
 func (step *comparison) reportDivergences(ctx context.Context) bool {
 	pass := step.pass
-	maps.DeleteFunc(pass.DivergenceCauses, func(nodeID uint64, _ string) bool {
-		return !slices.Contains(step.voterIDs, nodeID)
-	})
+	maps.DeleteFunc(pass.DivergenceCauses, func(nodeID uint64, _ string) bool { return !step.isVoter(nodeID) })
 	divergentIDs := slices.Sorted(maps.Keys(pass.DivergenceCauses))
-	intactIDs := slices.DeleteFunc(slices.Clone(step.voterIDs), func(nodeID uint64) bool {
-		return slices.Contains(slices.Concat(divergentIDs, pass.AbsentNodeIds, pass.CopiedNodeIds), nodeID)
-	})
+	intactIDs := step.excludeVoters(divergentIDs, pass.AbsentNodeIds, pass.CopiedNodeIds)
 	if len(divergentIDs) > 0 && len(intactIDs) < step.getMajority() {
 		step.recordConflict(fmt.Sprintf(
 			"servers %v differ from the others, of which only %v were compared completely and are not new copies",

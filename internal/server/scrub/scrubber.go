@@ -96,6 +96,13 @@ func (scrubber *Scrubber) HasConflict(shard int) bool {
 	return scrubber.states.copyTask(comparisons, int32(shard)).GetConflict() != ""
 }
 
+// IsDisputed reports whether this server's replica of shard has been in a conflict, and has not agreed with the others
+// since. That outlasts the conflict if the replica has been replaced, for example while its server was down.
+func (scrubber *Scrubber) IsDisputed(shard int) bool {
+	task := scrubber.states.copyTask(comparisons, int32(shard))
+	return slices.Contains(task.GetDisputedNodeIds(), scrubber.config.NodeID)
+}
+
 // stepFunc advances task.Current. cost is the time that all servers together have spent, or 0 if nothing was done.
 type stepFunc func(ctx context.Context, shard int32, task *pb.ScrubTask) (cost time.Duration, isComplete bool)
 

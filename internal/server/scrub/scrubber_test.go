@@ -57,6 +57,8 @@ type fakeServer struct {
 	copyCount int
 	// While isCopyBlocked, a rebuild does not end.
 	isCopyBlocked bool
+	// readIndex is the applied index in each checksum. Those with different indexes are not comparable.
+	readIndex uint64
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
@@ -166,7 +168,7 @@ func (server *fakeServer) ComputeChecksum(
 	defer server.lock()()
 	server.busyTime += readDuration
 	index := request.GetCursor().GetLastStep()
-	checksum := &pb.ContentChecksum{Checksum: server.ranges[index], ReadBytes: 1}
+	checksum := &pb.ContentChecksum{Checksum: server.ranges[index], ReadBytes: 1, AppliedIndex: server.readIndex}
 	if index < partCount-1 {
 		checksum.Next = &pb.ContentCursor{LastStep: index + 1}
 	}
@@ -368,6 +370,36 @@ func TestCopyOfAWrongReplicaDoesNotOutvoteTheCorrectOne(t *testing.T) {
 			require.Contains(t, cluster.getTask(1, comparisons).GetConflict(), "servers [3] differ")
 		})
 	}
+}
+
+func TestCopyDoesNotMakeTheOtherReplicaCorrupt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.servers[1].ranges[10] = 1
+		cluster.servers[2].copyFrom(1)
+		pass := cluster.runRequest(t, &pb.ScrubRequest{Id: 1})
+		require.Empty(t, pass.GetDivergenceCauses())
+		require.Empty(t, pass.GetCorruptionCauses())
+		require.Contains(t, pass.GetConflict(), "servers [2] are new copies")
+	})
+}
+
+func TestCopyDoesNotCountAfterAPassThatSkippedTheConflict(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.servers[1].ranges[10] = 1
+		cluster.servers[2].copyFrom(1)
+		cluster.runUntil(t, hasConflict)
+		cluster.servers[3].readIndex = 1
+		require.NotZero(t, cluster.runRequest(t, &pb.ScrubRequest{Id: 1}).GetChangingRangeCount())
+		cluster.servers[3].readIndex = 0
+		cluster.runRequest(t, &pb.ScrubRequest{Id: 2})
+		require.Equal(t, []int{0, 0, 0}, cluster.listRebuildCounts())
+		require.True(t, cluster.servers[3].scrubber.IsDisputed(0))
+
+		cluster.servers[1].copyFrom(3)
+		cluster.servers[2].copyFrom(3)
+		cluster.runRequest(t, &pb.ScrubRequest{Id: 3})
+		require.False(t, cluster.servers[1].scrubber.IsDisputed(0))
+	})
 }
 
 func TestCopyCountsOnceAllReplicasHaveAgreedWithIt(t *testing.T) {

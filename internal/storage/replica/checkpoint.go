@@ -61,7 +61,10 @@ func (g *Group[M]) obtainCheckpoint(ctx context.Context, fetch consensus.Fetch) 
 		(fetched.isHalted() || len(transfer.ListDamagedNames(manifest)) == 0) {
 		return nil, errors.Join(damage, g.machines.destroy(fetched))
 	}
-	fetched.isDisputed = manifest.IsDisputed
+	if err := g.retainDisputedValues(ctx, fetched.state, manifest); err != nil {
+		return nil, errors.Join(err, g.machines.destroy(fetched))
+	}
+	fetched.isDisputed = manifest.IsDisputed || g.host.HasConflict(g.shard)
 	g.machines.fetched.Store(fetched)
 	return &consensus.Checkpoint{
 		AppliedIndex: fetched.state.GetAppliedIndex(), SourceTerm: manifest.SourceTerm, History: manifest.History,
@@ -205,7 +208,9 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 	if laterDamage := current.state.GetDamage(); damage == nil && laterDamage != nil || current.isHalted() {
 		return cmp.Or(laterDamage, ErrUnavailable)
 	}
-	manifest.IsDisputed = isDisputed
+	if isDisputed {
+		manifest.IsDisputed, manifest.DisputedRanges = true, current.contentCheck.listDisputedRanges()
+	}
 	sender := &throttledSender{stream, throttle{limiter: g.host.transferLimiter.outgoing}}
 	return transfer.Send(sender, fs, directory, manifest, func(path string) error {
 		err := current.state.VerifyCheckpointFile(path)

@@ -152,6 +152,8 @@ type testNode struct {
 	result chan error
 	// hasFailed reports whether the last host ended with an error.
 	hasFailed bool
+	// isDisputed is the result of Host.IsDisputed.
+	isDisputed bool
 }
 
 // smallLimits makes a few hundred entries enough to truncate the log.
@@ -286,6 +288,7 @@ func (c *testCluster) tryStart(id uint64) error {
 	if err != nil {
 		return err
 	}
+	host.IsDisputed = func(int) bool { return node.isDisputed }
 	listener := c.openListener()
 	server := grpc.NewServer(grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(16<<20),
 		grpc.WaitForHandlers(true))

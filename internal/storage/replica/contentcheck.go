@@ -36,6 +36,8 @@ type contentCheck struct {
 	cursor []byte
 	// mismatch is the first one below cursor, or nil.
 	mismatch *statemachine.MismatchError
+	// disputedEnds has the end of each page that has had a mismatch, by its start.
+	disputedEnds map[string][]byte
 	// transferCount keeps the result valid for a round that begins before the previous one has ended here.
 	transferCount int
 	usedAt        time.Time
@@ -44,7 +46,7 @@ type contentCheck struct {
 // isReplacingVoterInConflict reports whether the shard lacks a voter, and the operator has been told that its replicas
 // differ. Emptying the distrusted server is the remedy for that, so it must get a copy.
 func (g *Group[M]) isReplacingVoterInConflict() (isReplacing bool) {
-	if g.host.HasConflict != nil && g.host.HasConflict(g.shard) {
+	if g.host.HasConflict(g.shard) {
 		replicaCount := int(g.host.getState().Report.GetMap().GetReplicaCount())
 		g.callCore(func(core *consensus.Core) { isReplacing = core.CountLiveVoters() < replicaCount })
 	}
@@ -60,7 +62,7 @@ func (g *Group[M]) checkContent(
 	check.mutex.Lock()
 	defer check.mutex.Unlock()
 	if check.transferCount == 0 && time.Since(check.usedAt) > contentCheckLifetime {
-		check.cursor, check.mismatch = nil, nil
+		check.cursor, check.mismatch, check.disputedEnds = nil, nil, map[string][]byte{}
 	} else if check.mismatch != nil && !allowsMismatch {
 		check.cursor, check.mismatch = check.mismatch.Start, nil
 	}
@@ -77,6 +79,7 @@ func (g *Group[M]) checkContent(
 		check.cursor, check.usedAt = comparison.Cursor, time.Now()
 		if mismatch, isMismatch := errors.AsType[statemachine.MismatchError](err); isMismatch {
 			check.mismatch = cmp.Or(check.mismatch, &mismatch)
+			check.disputedEnds[string(mismatch.Start)] = mismatch.End
 			if allowsMismatch {
 				continue
 			}
@@ -105,6 +108,38 @@ func newComparedPeer(ctx context.Context, client rpc.ReplicationServiceClient, i
 		hasTimedOut = status.Code(err) == codes.DeadlineExceeded
 		return page, err
 	}
+}
+
+func (check *contentCheck) listDisputedRanges() (ranges []*pb.KeyRange) {
+	check.mutex.Lock()
+	defer check.mutex.Unlock()
+	for start, end := range check.disputedEnds {
+		ranges = append(ranges, &pb.KeyRange{Start: []byte(start), End: end})
+	}
+	return ranges
+}
+
+// retainDisputedValues writes the replica's own values over those of a fetched state machine. Either may be the only
+// correct one, so the difference must remain until a scrub or the operator decides it.
+func (g *Group[M]) retainDisputedValues(ctx context.Context, fetched M, manifest *pb.CheckpointManifest) error {
+	current := g.machines.getCurrent()
+	if len(manifest.DisputedRanges) == 0 || !isInHistory(current, manifest.History) {
+		return nil
+	}
+	for _, keys := range manifest.DisputedRanges {
+		err := fetched.CompareContent(ctx, &statemachine.Comparison{
+			Cursor: keys.Start, End: keys.End, CopiesPeerValues: true, Peers: []statemachine.PageReader{current.ReadPage},
+			BeforeRestore: func(keyCount int) error {
+				g.logger.Warn("kept values that differ in a checkpoint; run `outstep cluster scrub`", "keys", keyCount)
+				return nil
+			},
+		})
+		// Metadata is valid only at its own index, so it remains only in the replaced state machine.
+		if _, isMetadata := errors.AsType[statemachine.MismatchError](err); err != nil && !isMetadata {
+			return err
+		}
+	}
+	return fetched.Flush()
 }
 
 func (check *contentCheck) finishTransfer() {

@@ -127,6 +127,8 @@ type Host[M statemachine.StateMachine] struct {
 	foundDamageCount, repairedDamageCount atomic.Uint64
 	// HasConflict, if set before Run, reports whether a scrub has found replicas of shard to differ without a majority.
 	HasConflict func(shard int) bool
+	// IsDisputed, if set before Run, reports whether the local replica has not been found correct since a conflict.
+	IsDisputed func(shard int) bool
 
 	// failure ends with the first fatal error as its cause.
 	failure context.Context
@@ -143,6 +145,8 @@ func Open[M statemachine.StateMachine](config Config[M]) (*Host[M], error) {
 	}
 	config.NewClusterID = max(rand.Uint64(), 1)
 	h := &Host[M]{config: config, transferLimiter: newTransferLimiter(config.Tuning.TransferBytesPerSecond)}
+	h.HasConflict = func(int) bool { return false }
+	h.IsDisputed = h.HasConflict
 	h.config.FS = timedFS{config.FS, &h.diskMonitor}
 	h.links = &peerLinks{
 		nodeID: config.NodeID, getConnection: config.GetConnection, getState: h.getState,

@@ -19,7 +19,7 @@ type machine[M statemachine.StateMachine] struct {
 	stateNumber uint64
 	// instanceID is new each time a state machine is opened.
 	instanceID string
-	// isDisputed is pb.CheckpointManifest.is_disputed of a fetched state machine.
+	// isDisputed is set if the replicas differed when the state machine was fetched.
 	isDisputed bool
 	// isRepaired is set if the state machine has halted, and its files are intact again.
 	isRepaired atomic.Bool

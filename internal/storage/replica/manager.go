@@ -148,8 +148,8 @@ func (m *groupManager[M]) deleteGroup(group *Group[M]) error {
 	// The view is final. A Handle may have returned its channel just before the group left the set.
 	close(group.view.Load().leadershipChanged)
 	defer m.host.reporter.isStale.Notify()
-	// If the others are damaged too, it may have records that no repair could give them.
-	mayHaveOnlyCopy := group.machines.getCurrent().GetDamage() != nil
+	// If the others are damaged too or differ from it, it may have records that they lack.
+	mayHaveOnlyCopy := group.machines.getCurrent().GetDamage() != nil || m.host.IsDisputed(group.shard)
 	if err := group.close(); err != nil {
 		return err
 	}

@@ -177,13 +177,19 @@ func (g *Group[M]) openReplacedStates(damaged *machine[M]) (states []M) {
 		state, err := g.host.config.OpenStateMachine(g.shard, g.host.config.FS, directory)
 		if err != nil {
 			g.logRepairFailure(err)
-		} else if term := state.GetAppliedTerm(); term != 0 && term == history.FindTerm(state.GetAppliedIndex()) {
+		} else if isInHistory(state, history) {
 			states = append(states, state)
 		} else {
 			_ = state.Close() // It is empty, unreadable or of another history.
 		}
 	}
 	return states
+}
+
+// isInHistory reports whether history has the last entry that state has applied.
+func isInHistory(state statemachine.StateMachine, history *pb.LogHistory) bool {
+	term := state.GetAppliedTerm()
+	return term != 0 && term == history.FindTerm(state.GetAppliedIndex())
 }
 
 func (g *Group[M]) logRepairFailure(err error) {

@@ -28,15 +28,19 @@ type PageReader func(*pb.PageRequest) (*pb.Page, error)
 type Comparison struct {
 	// Cursor is the lowest key that has not been compared.
 	Cursor []byte
+	// End, unless nil, is the lowest key that is not to be compared.
+	End []byte
+	// CopiesPeerValues replaces a run's value that differs with the peer's, instead of reporting a mismatch.
+	CopiesPeerValues bool
 	// Peers is ignored where it fails. No peer has two calls at once.
 	Peers []PageReader
 	// BeforeRestore is called before keys that only a peer has are copied from it.
 	BeforeRestore func(keyCount int) error
 }
 
-// MismatchError reports that a peer has another value in the page that begins at Start.
+// MismatchError reports that a peer has another value in the page from Start to End.
 type MismatchError struct {
-	Start []byte
+	Start, End []byte
 	// Content describes Start for an operator.
 	Content string
 }

@@ -18,10 +18,14 @@ import (
 // the rules of salvager with the roles exchanged. A key that only a peer lacks is that peer's fault, and is ignored.
 func (store *Store) CompareContent(ctx context.Context, comparison *statemachine.Comparison) error {
 	comparer := contentComparer{store.newSalvager(ctx, nil), comparison}
+	keys := pebble.KeyRange{Start: comparison.Cursor, End: comparison.End}
+	if keys.End == nil {
+		keys.End = []byte{0xff}
+	}
 	var sections []section
 	err := store.useDatabase(func(*pebble.DB) (err error) {
 		if err = store.commitBuffer(); err == nil {
-			sections, err = comparer.listSections(pebble.KeyRange{Start: comparison.Cursor, End: []byte{0xff}})
+			sections, err = comparer.listSections(keys)
 		}
 		return err
 	})
@@ -35,7 +39,7 @@ func (store *Store) CompareContent(ctx context.Context, comparison *statemachine
 			}
 		}
 	}
-	comparison.Cursor = []byte{0xff}
+	comparison.Cursor = keys.End
 	return nil
 }
 
@@ -70,11 +74,13 @@ func (c contentComparer) comparePage(section section) error {
 			other.GetDigest() == ownDigest && bytes.Equal(other.GetEnd(), own.GetEnd()) {
 			continue
 		}
-		missing, hasOtherValue := c.findDifferences(section, own, read)
-		if hasOtherValue || section.run == nil && len(missing) > 0 { // Metadata is also in memory.
-			mismatch = statemachine.MismatchError{Start: section.Start, Content: section.describeStart()}
-		} else if len(missing) > 0 {
-			err = errors.Join(err, c.restoreKeys(section.run, own.GetRun().GetRewindGeneration(), missing))
+		entries, hasOtherValue := c.findDifferences(section, own, read)
+		if hasOtherValue && !c.CopiesPeerValues || section.run == nil && len(entries) > 0 { // Metadata is also in memory.
+			mismatch = statemachine.MismatchError{
+				Start: section.Start, End: own.GetEnd(), Content: section.describeStart(),
+			}
+		} else if len(entries) > 0 {
+			err = errors.Join(err, c.restoreKeys(section.run, own.GetRun().GetRewindGeneration(), entries))
 		}
 	}
 	if err := cmp.Or(err, c.ctx.Err()); err != nil { // The peers do not answer after ctx has ended.
@@ -84,10 +90,11 @@ func (c contentComparer) comparePage(section section) error {
 	return mismatch
 }
 
-// findDifferences compares own, the first page of section, with as much of its range as a peer can read.
+// findDifferences compares own, the first page of section, with as much of its range as a peer can read. It
+// returns the peer's entries whose key own lacks, or has with another value.
 func (c contentComparer) findDifferences(
 	section section, own *pb.Page, read statemachine.PageReader,
-) (missing []pageEntry, hasOtherValue bool) {
+) (entries []pageEntry, hasOtherValue bool) {
 	request := c.makePageRequest(section)
 	request.End, request.AllowsStale = own.GetEnd(), true
 	for bytes.Compare(request.Start, request.End) < 0 {
@@ -107,14 +114,13 @@ func (c contentComparer) findDifferences(
 			if bytes.Compare(key, request.End) >= 0 || isLocalPrefix(key[0]) {
 				continue
 			}
-			if ownIndex, exists := slices.BinarySearchFunc(own.GetKeys(), key, bytes.Compare); !exists {
-				missing = append(missing, pageEntry{key, other.GetValues()[index]})
-			} else if !bytes.Equal(own.GetValues()[ownIndex], other.GetValues()[index]) {
-				hasOtherValue = true
+			ownIndex, exists := slices.BinarySearchFunc(own.GetKeys(), key, bytes.Compare)
+			if value := other.GetValues()[index]; !exists || !bytes.Equal(own.GetValues()[ownIndex], value) {
+				entries, hasOtherValue = append(entries, pageEntry{key, value}), hasOtherValue || exists
 			}
 		}
 	}
-	return missing, hasOtherValue
+	return entries, hasOtherValue
 }
 
 // restoreKeys writes entries unless their run has been dropped or rewound since it had rewindGeneration.
