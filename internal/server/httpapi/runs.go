@@ -72,7 +72,8 @@ func (handler *handler) qualifyNotFound(request *http.Request, name string, look
 	if request.Header.Get(transport.ClusterKey) != "" {
 		return newError(api.CodeNotFound, "%s", message)
 	}
-	return newError(api.CodeUnavailable, "%s, or send Outstep-Cluster: %d", message, identity.ClusterID)
+	return newError(api.CodeUnavailable, "%s, or send Outstep-Cluster: %d. If that cluster is abandoned, "+
+		"pass those ids to `outstep cluster decommission`", message, identity.ClusterID)
 }
 
 // mayBeSecondCluster reports whether a lookup has failed in a cluster that cannot rule out that its servers were

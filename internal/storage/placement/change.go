@@ -34,7 +34,7 @@ func (c *Core) ProposeMap(
 	next := newSuccessor(c.clusterMap)
 	if change == nil {
 		newPlanner(c, next).planChanges()
-	} else if err := applyChange(next, change); err != nil {
+	} else if err := applyChange(next, change, c.earlierServerIDs); err != nil {
 		return nil, err
 	}
 	if CompareMaps(stored, c.clusterMap) == 0 && proto.Equal(next, newSuccessor(c.clusterMap)) {
@@ -47,7 +47,8 @@ func (c *Core) ProposeMap(
 	return next, nil
 }
 
-func applyChange(next *pb.ClusterMap, change *pb.MembershipChange) error {
+// applyChange also decommissions any of earlierServerIDs. Only the operator can know that their cluster is abandoned.
+func applyChange(next *pb.ClusterMap, change *pb.MembershipChange, earlierServerIDs []uint64) error {
 	if change.ExpectedRequestCount != nil {
 		if *change.ExpectedRequestCount != next.RequestCount {
 			return ErrConflict
@@ -62,6 +63,10 @@ func applyChange(next *pb.ClusterMap, change *pb.MembershipChange) error {
 	needsServers := change.ReplicaCount != 0 && change.ReplicaCount != next.ReplicaCount
 	for _, id := range change.DecommissionedIds {
 		switch server := findServer(next, id); {
+		case server == nil && slices.Contains(earlierServerIDs, id):
+			if err := insertServer(next, &pb.Server{Id: id, State: pb.ServerState_SERVER_STATE_REMOVED}); err != nil {
+				return err
+			}
 		case server == nil:
 			return fmt.Errorf("node %d %w", id, ErrNotMember)
 		case isActive(server):
@@ -104,11 +109,17 @@ func addServer(next *pb.ClusterMap, id uint64, address string) error {
 		return fmt.Errorf("node %d is already a member, with address %q", id, server.Address)
 	case server != nil:
 		server.Address, server.State = address, pb.ServerState_SERVER_STATE_ACTIVE
-	case len(next.Servers) >= maxServerCount:
-		return fmt.Errorf("a cluster can have at most %d servers, removed ones included", maxServerCount)
 	default:
-		index, _ := slices.BinarySearchFunc(next.Servers, id, compareServerID)
-		next.Servers = slices.Insert(next.Servers, index, &pb.Server{Id: id, Address: address})
+		return insertServer(next, &pb.Server{Id: id, Address: address})
 	}
+	return nil
+}
+
+func insertServer(next *pb.ClusterMap, server *pb.Server) error {
+	if len(next.Servers) >= maxServerCount {
+		return fmt.Errorf("a cluster can have at most %d servers, removed ones included", maxServerCount)
+	}
+	index, _ := slices.BinarySearchFunc(next.Servers, server.Id, compareServerID)
+	next.Servers = slices.Insert(next.Servers, index, server)
 	return nil
 }

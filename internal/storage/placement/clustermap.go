@@ -130,7 +130,7 @@ func listMembers(clusterMap *pb.ClusterMap) []*pb.Server {
 
 func listFormerAddresses(clusterMap *pb.ClusterMap) (addresses []string) {
 	for _, server := range clusterMap.GetServers() {
-		if isRemoved(server) {
+		if isRemoved(server) && server.Address != "" {
 			addresses = append(addresses, server.Address)
 		}
 	}

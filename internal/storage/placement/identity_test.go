@@ -156,6 +156,26 @@ func TestEveryServerOfASecondClusterKeepsLateEvidenceOfTheOriginal(t *testing.T)
 	}
 }
 
+func TestDecommissionOfEarlierServersDismissesALeftoverWorker(t *testing.T) {
+	c := startGrownCluster(t, 5)
+	evidence := &pb.ClusterEvidence{ClusterId: 77, ServerIds: []uint64{1, 2, 3, 6, 7}}
+	c.nodes[2].core.HandleEvidence(evidence)
+	c.advanceTime(ReportTimeout)
+	require.ErrorIs(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{8}}), ErrNotMember)
+	for _, id := range []uint64{6, 7} {
+		require.Contains(t, c.nodes[5].state.Report.EarlierServerIds, id)
+		require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{id}}))
+		c.advanceTime(ReportTimeout)
+	}
+	c.startNodes(1, 2, 3, 5)
+	c.nodes[2].core.HandleEvidence(evidence)
+	c.advanceTime(ReportTimeout)
+	for _, node := range c.nodes {
+		require.Empty(t, node.state.Report.EarlierServerIds)
+	}
+	require.Empty(t, listFormerAddresses(c.stored))
+}
+
 func TestEvidenceAtAnyEmptyServerPreventsASecondCluster(t *testing.T) {
 	c := startCluster(t, 3, 1, 3)
 	c.restartEmpty(1, 2, 3)
