@@ -18,6 +18,7 @@ const (
 	markerPrefix            = "marker."
 	manifestMarkerPrefix    = markerPrefix + "manifest."
 	optionsPrefix           = "OPTIONS-"
+	temporarySuffix         = ".dbtmp"
 )
 
 // compactionCategory is how Pebble labels the files that a compaction creates.
@@ -28,7 +29,9 @@ func isDataFile(path string) bool {
 }
 
 // guardedFS is the file system as Pebble sees it. It maintains the second copies, and intercepts the errors after
-// which Pebble v2.1.7 panics: a failure to finish a blob file, and corruption that it finds in one by itself.
+// which Pebble v2.1.7 panics: a failure to finish a blob file or to sync the directory, and corruption that it finds in
+// a blob file by itself. The last steps of pebble.Open must not fail either, because it would free the caches under a
+// compaction that it has started. They create a log, write the options to a temporary file, and list the directory.
 type guardedFS struct {
 	vfs.FS
 	store *Store
@@ -38,13 +41,38 @@ func (fs guardedFS) isOwnManifest(path string) bool {
 	return strings.HasPrefix(path, fs.store.getPath(manifestPrefix))
 }
 
+// blockIfOpening is Store.blockOnError until the store is open.
+func (fs guardedFS) blockIfOpening(err error) error {
+	if fs.store.isOpen.Load() {
+		return err
+	}
+	return fs.store.blockOnError(err)
+}
+
+func (fs guardedFS) Rename(path, newPath string) error {
+	return fs.blockIfOpening(fs.FS.Rename(path, newPath))
+}
+
+func (fs guardedFS) List(path string) ([]string, error) {
+	names, err := fs.FS.List(path)
+	return names, fs.blockIfOpening(err)
+}
+
+func (fs guardedFS) OpenDir(path string) (vfs.File, error) {
+	directory, err := fs.FS.OpenDir(path)
+	if err != nil || path != fs.store.config.Directory {
+		return directory, err
+	}
+	return blockingWriter{directory, fs.store}, nil
+}
+
 func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(path, category)
 	switch {
 	case err != nil:
-		return nil, err
-	case strings.HasSuffix(path, blobSuffix):
-		return blobWriter{file, fs.store}, nil
+		return nil, fs.blockIfOpening(err)
+	case strings.HasSuffix(path, blobSuffix), strings.HasSuffix(path, temporarySuffix):
+		return blockingWriter{file, fs.store}, nil
 	case strings.HasSuffix(path, tableSuffix):
 		return fs.store.newTableWriter(file, path, category)
 	case fs.isOwnManifest(path):
@@ -63,9 +91,11 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 		return vfs.NewMemFile(nil), nil
 	}
 	if fs.isOwnManifest(path) {
-		if err := fs.store.loadManifest(path); err != nil {
+		content, err := fs.store.loadManifest(path)
+		if err != nil {
 			return nil, err
 		}
+		return vfs.NewMemFile(content), nil // Pebble would take a faulty read for the end of the manifest.
 	}
 	file, err := fs.FS.Open(path, options...)
 	if err != nil || !isDataFile(path) {
@@ -143,21 +173,22 @@ func (file dataReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return size, err
 }
 
-type blobWriter struct {
+// blockingWriter passes each error to Store.blockOnError.
+type blockingWriter struct {
 	vfs.File
 	store *Store
 }
 
-func (file blobWriter) Write(data []byte) (int, error) {
+func (file blockingWriter) Write(data []byte) (int, error) {
 	size, err := file.File.Write(data)
 	return size, file.store.blockOnError(err)
 }
 
-func (file blobWriter) SyncTo(length int64) (bool, error) {
+func (file blockingWriter) SyncTo(length int64) (bool, error) {
 	isFullSync, err := file.File.SyncTo(length)
 	return isFullSync, file.store.blockOnError(err)
 }
 
-func (file blobWriter) Sync() error     { return file.store.blockOnError(file.File.Sync()) }
-func (file blobWriter) SyncData() error { return file.store.blockOnError(file.File.SyncData()) }
-func (file blobWriter) Close() error    { return file.store.blockOnError(file.File.Close()) }
+func (file blockingWriter) Sync() error     { return file.store.blockOnError(file.File.Sync()) }
+func (file blockingWriter) SyncData() error { return file.store.blockOnError(file.File.SyncData()) }
+func (file blockingWriter) Close() error    { return file.store.blockOnError(file.File.Close()) }

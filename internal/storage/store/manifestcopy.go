@@ -53,47 +53,49 @@ func (store *Store) trackEmptyFile(path string) {
 	store.manifestContents[path] = nil
 }
 
-// loadManifest is reconcileManifest for the manifest that Pebble is about to read. It completes the copy, which a
-// checkpoint lacks and a crash can leave short.
-func (store *Store) loadManifest(path string) error {
-	if err := store.reconcileManifest(path); err != nil {
-		return err
+// loadManifest reconciles the manifest that Pebble is about to read, and returns its valid records. It completes the
+// copy, which a checkpoint lacks and a crash can leave short.
+func (store *Store) loadManifest(path string) ([]byte, error) {
+	reconciled, err := store.reconcileManifest(path)
+	if err != nil {
+		return nil, err
 	}
 	store.manifestCopyMutex.Lock()
 	defer store.manifestCopyMutex.Unlock()
-	if store.manifestContents[path] != nil {
-		return nil
+	if known := store.manifestContents[path]; known != nil {
+		return known, nil
 	}
+	// Beyond the copy, only a second read tells a faulty read from a torn write.
 	content, err := datadir.ReadUncached(store.config.FS, path)
-	content = content[:measureValidRecords(content)]
+	content = mergeManifests(reconciled, content)
 	switch {
 	case datadir.IsDataLoss(err), err == nil && len(content) == 0:
-		return store.reportDamage(path, cmp.Or(err, errInvalidRecord))
+		return nil, store.reportDamage(path, cmp.Or(err, errInvalidRecord))
 	case err != nil:
-		return err
+		return nil, err
 	}
 	store.manifestContents[path] = content
-	return store.writeDurably(path+datadir.CopySuffix, content, 0)
+	return content, store.writeDurably(path+datadir.CopySuffix, content, 0)
 }
 
 var errInvalidRecord = errors.New("a record is missing or invalid")
 
 // reconcileManifest restores each record of a manifest and its copy that is valid in only one of them. Pebble would
 // take a damaged record for the end of the manifest, and delete all later files. A manifest or marker that is in
-// manifestContents is restored from there.
-func (store *Store) reconcileManifest(path string) error {
+// manifestContents is restored from there. The result is the manifest's content.
+func (store *Store) reconcileManifest(path string) ([]byte, error) {
 	store.manifestCopyMutex.Lock()
 	defer store.manifestCopyMutex.Unlock()
 	known, isTracked := store.manifestContents[path]
 	if strings.HasPrefix(path, store.getPath(markerPrefix)) {
 		if _, err := store.config.FS.Stat(path); isTracked && errors.Is(err, fs.ErrNotExist) {
-			return store.restoreFile(path, nil, nil, fs.ErrNotExist)
+			return nil, store.restoreFile(path, nil, nil, fs.ErrNotExist)
 		}
-		return nil
+		return nil, nil
 	}
 	original, copied, err := store.readBothCopies(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	merged := known
 	if !isTracked {
@@ -110,9 +112,9 @@ func (store *Store) reconcileManifest(path string) error {
 	// After a crash, the copy may end within a record.
 	restored := slices.Concat(merged, original[min(len(merged), len(original)):])
 	if measureValidRecords(restored) < int64(len(copied)) && err == nil {
-		return store.reportDamage(path, fmt.Errorf("the record at offset %d is invalid in both copies", len(merged)))
+		err = store.reportDamage(path, fmt.Errorf("the record at offset %d is invalid in both copies", len(merged)))
 	}
-	return err
+	return restored, err
 }
 
 // mergeManifests returns the longest sequence of valid records that two copies yield together.

@@ -114,7 +114,7 @@ func (s *salvager) repairLocally(path string) (isRepaired bool, err error) {
 		}
 		return s.ctx.Err() == nil, nil
 	}
-	err = s.store.reconcileManifest(strings.TrimSuffix(path, datadir.CopySuffix))
+	_, err = s.store.reconcileManifest(strings.TrimSuffix(path, datadir.CopySuffix))
 	return err == nil, err
 }
 

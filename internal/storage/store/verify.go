@@ -62,7 +62,8 @@ func (store *Store) verifyManifests() error {
 		}
 	}
 	for _, path := range paths {
-		err = cmp.Or(err, store.reconcileManifest(path))
+		_, manifestErr := store.reconcileManifest(path)
+		err = cmp.Or(err, manifestErr)
 	}
 	isManifest := func(path string) bool { return slices.Contains(paths, strings.TrimSuffix(path, datadir.CopySuffix)) }
 	if err == nil && slices.ContainsFunc(store.damage.listPaths(), isManifest) {
