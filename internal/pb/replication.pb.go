@@ -1385,8 +1385,10 @@ type CheckpointManifest struct {
 	IsDisputed bool `protobuf:"varint,4,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
 	// They cover those values. Within them, the receiver's own values take precedence.
 	DisputedRanges []*KeyRange `protobuf:"bytes,5,rep,name=disputed_ranges,json=disputedRanges,proto3" json:"disputed_ranges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replicas that the source has compared in every page. Any other receiver compares its store by itself.
+	ComparedNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=compared_node_ids,json=comparedNodeIds,proto3" json:"compared_node_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CheckpointManifest) Reset() {
@@ -1450,6 +1452,13 @@ func (x *CheckpointManifest) GetIsDisputed() bool {
 func (x *CheckpointManifest) GetDisputedRanges() []*KeyRange {
 	if x != nil {
 		return x.DisputedRanges
+	}
+	return nil
+}
+
+func (x *CheckpointManifest) GetComparedNodeIds() []uint64 {
+	if x != nil {
+		return x.ComparedNodeIds
 	}
 	return nil
 }
@@ -1705,7 +1714,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\v2\x1e.outstep.v1.CheckpointManifestR\bmanifest\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xf9\x01\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xa5\x02\n" +
 	"\x12CheckpointManifest\x120\n" +
 	"\x05files\x18\x01 \x03(\v2\x1a.outstep.v1.CheckpointFileR\x05files\x12\x1f\n" +
 	"\vsource_term\x18\x02 \x01(\x04R\n" +
@@ -1713,7 +1722,8 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\x12\x1f\n" +
 	"\vis_disputed\x18\x04 \x01(\bR\n" +
 	"isDisputed\x12=\n" +
-	"\x0fdisputed_ranges\x18\x05 \x03(\v2\x14.outstep.v1.KeyRangeR\x0edisputedRanges\"2\n" +
+	"\x0fdisputed_ranges\x18\x05 \x03(\v2\x14.outstep.v1.KeyRangeR\x0edisputedRanges\x12*\n" +
+	"\x11compared_node_ids\x18\x06 \x03(\x04R\x0fcomparedNodeIds\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"R\n" +

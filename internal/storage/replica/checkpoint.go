@@ -61,10 +61,9 @@ func (g *Group[M]) obtainCheckpoint(ctx context.Context, fetch consensus.Fetch) 
 		(fetched.isHalted() || len(transfer.ListDamagedNames(manifest)) == 0) {
 		return nil, errors.Join(damage, g.machines.destroy(fetched))
 	}
-	if err := g.retainDisputedValues(ctx, fetched.state, manifest); err != nil {
+	if err := g.retainOwnContent(ctx, fetched, manifest); err != nil {
 		return nil, errors.Join(err, g.machines.destroy(fetched))
 	}
-	fetched.isDisputed = manifest.IsDisputed || g.host.HasConflict(g.shard)
 	g.machines.fetched.Store(fetched)
 	return &consensus.Checkpoint{
 		AppliedIndex: fetched.state.GetAppliedIndex(), SourceTerm: manifest.SourceTerm, History: manifest.History,
@@ -131,7 +130,7 @@ func (g *Group[M]) describeLog(manifest *pb.CheckpointManifest) (isRunning bool)
 // round copies only what was written during the previous one. That lets a copy
 // of any size end under full load, while the leader's log stays bounded.
 func (g *Group[M]) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (*pb.CheckpointManifest, error) {
-	client := rpc.NewReplicationServiceClient(g.host.config.GetConnection(fetch.Source))
+	client := g.getClient(fetch.Source)
 	directory := g.host.directory.GetStatePath(g.shard, fetch.StateNumber)
 	receiver := transfer.NewReceiver(g.host.config.FS, directory, g.machines.getCurrent().VerifyCheckpointFile)
 	request := &pb.CheckpointRequest{Shard: int32(g.shard), AcceptsDamage: fetch.IsUrgent}
@@ -208,9 +207,8 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 	if laterDamage := current.state.GetDamage(); damage == nil && laterDamage != nil || current.isHalted() {
 		return cmp.Or(laterDamage, ErrUnavailable)
 	}
-	if isDisputed {
-		manifest.IsDisputed, manifest.DisputedRanges = true, current.contentCheck.listDisputedRanges()
-	}
+	manifest.IsDisputed = isDisputed
+	current.contentCheck.describeResult(manifest)
 	sender := &throttledSender{stream, throttle{limiter: g.host.transferLimiter.outgoing}}
 	return transfer.Send(sender, fs, directory, manifest, func(path string) error {
 		err := current.state.VerifyCheckpointFile(path)

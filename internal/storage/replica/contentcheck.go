@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type contentCheck struct {
 	mismatch *statemachine.MismatchError
 	// disputedEnds has the end of each page that has had a mismatch, by its start.
 	disputedEnds map[string][]byte
+	// comparedIDs has the nodes that have supplied every page below cursor.
+	comparedIDs []uint64
 	// transferCount keeps the result valid for a round that begins before the previous one has ended here.
 	transferCount int
 	usedAt        time.Time
@@ -70,12 +73,24 @@ func (g *Group[M]) checkContent(
 		g.recordDamage(fmt.Errorf("the store %w: it lacks %d keys that a peer has", datadir.ErrCorrupt, keyCount))
 		return source.renewRepairID(g.host.config.FS)
 	}}
-	clients, _ := g.listRepairSources()
-	for _, client := range clients {
-		comparison.Peers = append(comparison.Peers, newComparedPeer(ctx, client, allowsMismatch))
+	var nodeIDs []uint64
+	g.callCore(func(core *consensus.Core) { nodeIDs, _ = core.ListRepairSources() })
+	if check.cursor == nil {
+		check.comparedIDs = slices.Clone(nodeIDs)
+	}
+	peers := map[uint64]*comparedPeer{}
+	for _, nodeID := range nodeIDs {
+		peer := &comparedPeer{client: g.getClient(nodeID), isUrgent: allowsMismatch}
+		peers[nodeID] = peer
+		comparison.Peers = append(comparison.Peers, func(request *pb.PageRequest) (*pb.Page, error) {
+			return peer.readPage(ctx, request)
+		})
 	}
 	for {
 		err := source.state.CompareContent(ctx, comparison)
+		check.comparedIDs = slices.DeleteFunc(check.comparedIDs, func(nodeID uint64) bool {
+			return peers[nodeID] == nil || peers[nodeID].hasFailed
+		})
 		check.cursor, check.usedAt = comparison.Cursor, time.Now()
 		if mismatch, isMismatch := errors.AsType[statemachine.MismatchError](err); isMismatch {
 			check.mismatch = cmp.Or(check.mismatch, &mismatch)
@@ -92,54 +107,36 @@ func (g *Group[M]) checkContent(
 	}
 }
 
-// newComparedPeer returns a reader that fails at once after its first timeout, or if isUrgent and it has been slow.
-func newComparedPeer(ctx context.Context, client rpc.ReplicationServiceClient, isUrgent bool) statemachine.PageReader {
-	var excessDuration time.Duration
-	hasTimedOut := false
-	return func(request *pb.PageRequest) (*pb.Page, error) {
-		if hasTimedOut || isUrgent && excessDuration > comparedPageTimeout {
-			return nil, context.DeadlineExceeded
-		}
-		ctx, cancel := context.WithTimeout(ctx, comparedPageTimeout)
-		defer cancel()
-		startTime := time.Now()
-		page, err := client.ReadPage(ctx, request)
-		excessDuration += time.Since(startTime) - maxUrgentPageDuration
-		hasTimedOut = status.Code(err) == codes.DeadlineExceeded
-		return page, err
-	}
+// comparedPeer fails at once after its first timeout, or if isUrgent and it has been slow.
+type comparedPeer struct {
+	client                 rpc.ReplicationServiceClient
+	isUrgent               bool
+	excessDuration         time.Duration
+	hasTimedOut, hasFailed bool
 }
 
-func (check *contentCheck) listDisputedRanges() (ranges []*pb.KeyRange) {
+func (peer *comparedPeer) readPage(ctx context.Context, request *pb.PageRequest) (*pb.Page, error) {
+	if peer.hasTimedOut || peer.isUrgent && peer.excessDuration > comparedPageTimeout {
+		peer.hasFailed = true
+		return nil, context.DeadlineExceeded
+	}
+	ctx, cancel := context.WithTimeout(ctx, comparedPageTimeout)
+	defer cancel()
+	startTime := time.Now()
+	page, err := peer.client.ReadPage(ctx, request)
+	peer.excessDuration += time.Since(startTime) - maxUrgentPageDuration
+	peer.hasTimedOut, peer.hasFailed = status.Code(err) == codes.DeadlineExceeded, peer.hasFailed || err != nil
+	return page, err
+}
+
+// describeResult sets the fields of manifest from which the receiver knows what it must compare by itself.
+func (check *contentCheck) describeResult(manifest *pb.CheckpointManifest) {
 	check.mutex.Lock()
 	defer check.mutex.Unlock()
+	manifest.ComparedNodeIds = slices.Clone(check.comparedIDs)
 	for start, end := range check.disputedEnds {
-		ranges = append(ranges, &pb.KeyRange{Start: []byte(start), End: end})
+		manifest.DisputedRanges = append(manifest.DisputedRanges, &pb.KeyRange{Start: []byte(start), End: end})
 	}
-	return ranges
-}
-
-// retainDisputedValues writes the replica's own values over those of a fetched state machine. Either may be the only
-// correct one, so the difference must remain until a scrub or the operator decides it.
-func (g *Group[M]) retainDisputedValues(ctx context.Context, fetched M, manifest *pb.CheckpointManifest) error {
-	current := g.machines.getCurrent()
-	if len(manifest.DisputedRanges) == 0 || !isInHistory(current, manifest.History) {
-		return nil
-	}
-	for _, keys := range manifest.DisputedRanges {
-		err := fetched.CompareContent(ctx, &statemachine.Comparison{
-			Cursor: keys.Start, End: keys.End, CopiesPeerValues: true, Peers: []statemachine.PageReader{current.ReadPage},
-			BeforeRestore: func(keyCount int) error {
-				g.logger.Warn("kept values that differ in a checkpoint; run `outstep cluster scrub`", "keys", keyCount)
-				return nil
-			},
-		})
-		// Metadata is valid only at its own index, so it remains only in the replaced state machine.
-		if _, isMetadata := errors.AsType[statemachine.MismatchError](err); err != nil && !isMetadata {
-			return err
-		}
-	}
-	return fetched.Flush()
 }
 
 func (check *contentCheck) finishTransfer() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -22,14 +23,19 @@ func (c *storeCluster) readRecords(id uint64) (records []byte) {
 }
 
 func TestRepair_DisputedCheckpointChangesNoValueOfItsReceiver(t *testing.T) {
-	t.Parallel()
-	c := stopWithLaggingNode(t)
-	c.editFirstRecord(flipLegacyRecordBit)
-	c.start(1, 2, 3)
-	require.True(t, slices.Equal(c.expected, c.readRecords(2)), "node 2 has lost the only correct record")
-	c.stop(2)
-	c.start(2)
-	require.True(t, slices.Equal(c.expected, c.readRecords(2)), "node 2 has lost the record at a restart")
+	for _, refusesPages := range []bool{false, true} {
+		t.Run(fmt.Sprint("refusesPages=", refusesPages), func(t *testing.T) {
+			t.Parallel()
+			c := stopWithLaggingNode(t)
+			c.editFirstRecord(flipLegacyRecordBit)
+			c.refusesPages.Store(refusesPages)
+			c.start(1, 2, 3)
+			require.True(t, slices.Equal(c.expected, c.readRecords(2)), "node 2 has lost the only correct record")
+			c.stop(2)
+			c.start(2)
+			require.True(t, slices.Equal(c.expected, c.readRecords(2)), "node 2 has lost the record at a restart")
+		})
+	}
 }
 
 func TestHost_KeepsTheFilesOfADisputedReplicaThatHasMoved(t *testing.T) {

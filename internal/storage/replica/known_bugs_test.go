@@ -19,8 +19,8 @@ func TestRepair_CheckpointCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages(t *tes
 	c.editFirstRecord(deleteRecord)
 	c.refusesPages.Store(true)
 	c.start(1, 2, 3)
-	c.network.waitUntil("all are ready", func() bool { return c.hosts[2].IsReady() && c.hosts[3].IsReady() })
-	require.True(knownbug.ExpectFailure(t), c.isReadable(2, 0, 0), "node 2 has lost its copy of the record")
+	c.waitUntilReady(2, 3)
+	require.True(t, c.isReadable(2, 0, 0), "node 2 has lost its copy of the record")
 }
 
 func TestTimedFS_ReportsAHungSyncOfALargeFileWithinSeconds(t *testing.T) {

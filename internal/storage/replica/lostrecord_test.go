@@ -44,6 +44,12 @@ func (c *storeCluster) waitUntilReadable(id uint64, firstStep, lastStep world.St
 	})
 }
 
+func (c *storeCluster) waitUntilReady(ids ...uint64) {
+	for _, id := range ids {
+		c.network.waitUntil(fmt.Sprintf("node %d is ready", id), c.hosts[id].IsReady)
+	}
+}
+
 // stopWithLaggingNode leaves node 1 with steps up to 39, node 2 with steps up to 34, and node 3 with an empty disk.
 func stopWithLaggingNode(t *testing.T) *storeCluster {
 	c := startStoreCluster(t, consensus.Limits{})
@@ -143,7 +149,7 @@ func startWithWrongRecord(t *testing.T, edit recordEdit) *storeCluster {
 	c := stopWithLaggingNode(t)
 	c.editFirstRecord(edit)
 	c.start(1, 2, 3)
-	c.network.waitUntil("all are ready", func() bool { return c.hosts[2].IsReady() && c.hosts[3].IsReady() })
+	c.waitUntilReady(2, 3)
 	return c
 }
 
@@ -161,8 +167,13 @@ func TestRepair_CheckpointCopiesNoStoreThatLacksAKey(t *testing.T) {
 
 func TestRepair_VoterKeepsTheStoreThatADisputedCheckpointReplaces(t *testing.T) {
 	t.Parallel()
-	c := startWithWrongRecord(t, flipLegacyRecordBit)
+	c := stopWithLaggingNode(t)
+	c.editFirstRecord(flipLegacyRecordBit)
+	c.start(1, 2, 3)
+	c.waitUntilReady(2)
 	require.DirExists(t, c.hosts[2].directory.GetReplacedStatePath(0, 0))
+	c.hasConflict.Store(true) // Nodes 1 and 2 still differ, so node 3 waits for a scrub to report that.
+	c.waitUntilReady(3)
 }
 
 func TestRepair_NewReplicaCopiesNoValueThatAnotherReplicaContradicts(t *testing.T) {

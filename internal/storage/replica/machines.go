@@ -21,6 +21,8 @@ type machine[M statemachine.StateMachine] struct {
 	instanceID string
 	// isDisputed is set if the replicas differed when the state machine was fetched.
 	isDisputed bool
+	// isUncompared is set if a fetched state machine was not compared completely with the one that it replaces.
+	isUncompared bool
 	// isRepaired is set if the state machine has halted, and its files are intact again.
 	isRepaired atomic.Bool
 	// repairID is the content of the file repairIDName, or nil without that file.
@@ -100,7 +102,7 @@ func (s *machineSet[M]) installFetched() error {
 	if mayLackRecords && (replaced.state.GetAppliedIndex() > 0 || replaced.isHalted()) {
 		return errors.Join(replaced.state.Close(), s.host.directory.KeepReplacedState(s.shard, replaced.directory))
 	}
-	if replaced.state.GetDamage() == nil || replaced.isRepaired.Load() {
+	if replaced.state.GetDamage() == nil && !s.current.Load().isUncompared || replaced.isRepaired.Load() {
 		return s.destroy(replaced)
 	}
 	return errors.Join(replaced.state.Close(), s.host.directory.KeepDamagedState(s.shard, replaced.directory))

@@ -200,9 +200,13 @@ func (g *Group[M]) listRepairSources() (clients []rpc.ReplicationServiceClient, 
 	var nodeIDs []uint64
 	g.callCore(func(core *consensus.Core) { nodeIDs, hasIntactSource = core.ListRepairSources() })
 	for _, nodeID := range nodeIDs {
-		clients = append(clients, rpc.NewReplicationServiceClient(g.host.config.GetConnection(nodeID)))
+		clients = append(clients, g.getClient(nodeID))
 	}
 	return clients, hasIntactSource
+}
+
+func (g *Group[M]) getClient(nodeID uint64) rpc.ReplicationServiceClient {
+	return rpc.NewReplicationServiceClient(g.host.config.GetConnection(nodeID))
 }
 
 // callCore runs call on the core's goroutine and waits for it, unless the group has stopped.

@@ -59,6 +59,8 @@ type storeCluster struct {
 	stepCount world.Step
 	// While refusesPages is set, no node can read a page from a peer.
 	refusesPages atomic.Bool
+	// hasConflict is the result of Host.HasConflict.
+	hasConflict atomic.Bool
 }
 
 // startStoreCluster starts three nodes. With the default limits, their logs keep every entry until a restart.
@@ -110,6 +112,7 @@ func (c *storeCluster) start(ids ...uint64) {
 			},
 		})
 		require.NoError(c.t, err)
+		host.HasConflict = func(int) bool { return c.hasConflict.Load() }
 		listener := c.network.openListener()
 		server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.UnaryInterceptor(c.interceptRequest))
 		host.Register(server)

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/statemachine"
+)
+
+// localComparisonTimeout bounds the comparison of whole state machines at the receiver of a checkpoint. The leader's
+// log may move past the checkpoint meanwhile.
+const localComparisonTimeout = 5 * time.Second
+
+// retainOwnContent writes into a fetched state machine the keys of the current one that it lacks or has with another
+// value. Either value may be the only correct one, so the difference must remain until a scrub or the operator decides.
+func (g *Group[M]) retainOwnContent(ctx context.Context, fetched *machine[M], manifest *pb.CheckpointManifest) error {
+	fetched.isDisputed = manifest.IsDisputed || g.host.HasConflict(g.shard)
+	current := g.machines.current.Load()
+	if fetched.state.GetDamage() != nil || !isInHistory(current.state, manifest.History) {
+		return nil
+	}
+	for _, keys := range manifest.DisputedRanges {
+		if err := g.copyDifferences(ctx, current, fetched, keys); err != nil {
+			return err
+		}
+	}
+	if !current.isHalted() && !slices.Contains(manifest.ComparedNodeIds, g.host.config.NodeID) {
+		boundedCtx, cancel := context.WithTimeout(ctx, localComparisonTimeout)
+		defer cancel()
+		err := g.copyDifferences(boundedCtx, current, fetched, nil)
+		fetched.isUncompared = errors.Is(err, context.DeadlineExceeded)
+		if err != nil && !fetched.isUncompared {
+			return err
+		}
+	}
+	return fetched.state.Flush()
+}
+
+// copyDifferences covers all keys if keys is nil.
+func (g *Group[M]) copyDifferences(ctx context.Context, current, fetched *machine[M], keys *pb.KeyRange) error {
+	comparison := &statemachine.Comparison{
+		Cursor: keys.GetStart(), End: keys.GetEnd(), CopiesPeerValues: true,
+		Peers: []statemachine.PageReader{current.state.ReadPage},
+		BeforeRestore: func(keyCount int) error {
+			g.logger.Warn("kept keys that differ in a checkpoint; run `outstep cluster scrub`", "count", keyCount)
+			return nil
+		},
+	}
+	for {
+		err := fetched.state.CompareContent(ctx, comparison)
+		if _, isMismatch := errors.AsType[statemachine.MismatchError](err); !isMismatch {
+			return err
+		}
+		fetched.isDisputed = true // Metadata cannot be copied, so only the replaced state machine has it.
+	}
+}
