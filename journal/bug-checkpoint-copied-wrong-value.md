@@ -25,10 +25,6 @@ then never got a copy. A shard that lacks a live voter now gets one once the scr
 
 **Rejected.** A check of the store against itself would find missing keys without a peer, but no wrong value.
 
-**Still open.** A model tester of this fix gave the leader a wrong value of an earlier format, and emptied another disk. The background scrub
-reported the conflict within 3 s, so the empty server copied the wrong value without an operator. The status stayed degraded and nothing was
-rebuilt, but `cluster scrub` called the only correct replica corrupt. No test shows this yet.
-
 **Limits.** A replica that is down, or silent for 2 s, is not compared, nor for a voter one that takes over 20 ms a page.
 Metadata is compared only at equal log indexes.
 
@@ -39,7 +35,5 @@ waits for the next scrub. Three optional fields of `ReadPage` and one of the man
 **Tests.** `TestRepair_CheckpointCopiesNoWrongValue`, `TestRepair_CheckpointCopiesNoStoreThatLacksAKey`,
 `TestRepair_NewReplicaCopiesNoValueThatAnotherReplicaContradicts`, `TestRepair_VoterKeepsTheStoreThatADisputedCheckpointReplaces` and the
 fault case `divergent_copy`.
-`TestRepair_CheckpointCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages` is expected to fail.
 
-**Still open.** A model tester of this fix changed a leader's value of an earlier format, and erased a follower. The exception for a shard that lacks
-a voter let the follower copy the wrong value, and a later scrub reported the correct replica as corrupt. No test shows that yet.
+A [later fix](bug-copy-discredited-correct-replica.md) keeps a copy from discrediting or overwriting the correct replica.

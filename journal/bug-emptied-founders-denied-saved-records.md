@@ -28,7 +28,7 @@ A run with the original's id is likewise served as itself, unless the request ha
 | A record outside the data directory | A replaced machine lacks it too, and it would block the deliberate erasure of a cluster. |
 
 **Cost.** To replace a cluster with a smaller one, its workers must be stopped first. A new cluster answers 503 for the records of a
-mistyped run. So does one that a leftover process of a larger predecessor has reached, until the missing ids are added to it. The `NODE` file
+mistyped run. So does one that a leftover process of a larger predecessor has reached, until the missing ids are [added or decommissioned](bug-leftover-process-prevented-404.md). The `NODE` file
 and the reports have one more field. The fault cases of a second cluster delay the workers' evidence, so that they still create one.
 
 **Tests.** `TestEmptyServersCreateNoClusterIfAWorkerKnowsFurtherServers`, `TestEvidenceAtAnyEmptyServerPreventsASecondCluster`,

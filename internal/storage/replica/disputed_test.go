@@ -10,6 +10,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/store"
+	"outstep/test/fixtures/longtest"
 )
 
 func (c *storeCluster) readRecords(id uint64) (records []byte) {
@@ -36,6 +37,17 @@ func TestRepair_DisputedCheckpointChangesNoValueOfItsReceiver(t *testing.T) {
 			require.True(t, slices.Equal(c.expected, c.readRecords(2)), "node 2 has lost the record at a restart")
 		})
 	}
+}
+
+func TestRepair_CheckpointCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	c := stopWithLaggingNode(t)
+	c.editFirstRecord(deleteRecord)
+	c.refusesPages.Store(true)
+	c.start(1, 2, 3)
+	c.waitUntilReady(2, 3)
+	require.True(t, c.isReadable(2, 0, 0), "node 2 has lost its copy of the record")
 }
 
 func TestHost_KeepsTheFilesOfADisputedReplicaThatHasMoved(t *testing.T) {

@@ -9,19 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/fixtures/knownbug"
-	"outstep/test/fixtures/longtest"
 )
-
-func TestRepair_CheckpointCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	c := stopWithLaggingNode(t)
-	c.editFirstRecord(deleteRecord)
-	c.refusesPages.Store(true)
-	c.start(1, 2, 3)
-	c.waitUntilReady(2, 3)
-	require.True(t, c.isReadable(2, 0, 0), "node 2 has lost its copy of the record")
-}
 
 func TestTimedFS_ReportsAHungSyncOfALargeFileWithinSeconds(t *testing.T) {
 	var monitor diskMonitor

@@ -26,7 +26,7 @@ func createFlushedStore(t *testing.T) *vfs.MemFS {
 	return disk
 }
 
-// faultyReadFS flips a bit near the end of one read of a manifest or its copy.
+// faultyReadFS flips a bit in one read of a manifest or its copy.
 type faultyReadFS struct {
 	vfs.FS
 	// remainingReads counts down to 0 at the faulty read.
@@ -49,7 +49,7 @@ func (fs faultyReadFS) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 func (file faultyReadFile) Read(buffer []byte) (int, error) {
 	size, err := file.File.Read(buffer)
 	if size > 0 && file.remainingReads.Add(-1) == 0 {
-		buffer[size-1] ^= 1
+		buffer[size/2] ^= 1
 	}
 	return size, err
 }
