@@ -75,7 +75,8 @@ func (c contentComparer) comparePage(section section) error {
 			continue
 		}
 		entries, hasOtherValue := c.findDifferences(section, own, read)
-		if hasOtherValue && !c.CopiesPeerValues || section.run == nil && len(entries) > 0 { // Metadata is also in memory.
+		// Metadata is never copied, because it is also in memory.
+		if hasOtherValue && !c.CopiesPeerValues || section.run == nil && len(entries) > 0 {
 			mismatch = statemachine.MismatchError{
 				Start: section.Start, End: own.GetEnd(), Content: section.describeStart(),
 			}

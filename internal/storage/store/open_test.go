@@ -83,7 +83,8 @@ func TestOpen_GivesPebbleNoErrorAfterItsFirstFlush(t *testing.T) {
 			}
 			return nil
 		})
-		config, fatal := makeConfig(errorfs.Wrap(original.CrashClone(vfs.CrashCloneCfg{}), injector)), make(chan error, 1)
+		config := makeConfig(errorfs.Wrap(original.CrashClone(vfs.CrashCloneCfg{}), injector))
+		fatal := make(chan error, 1)
 		config.OnFatal = func(err error) { fatal <- err }
 		store, err := Open(config)
 		if hasFailed = err != nil; hasFailed {
