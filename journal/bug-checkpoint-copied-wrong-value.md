@@ -16,7 +16,7 @@ live replica, lagging ones included, as far as both must have the same keys.
 
 | Difference | Result |
 | --- | --- |
-| The sender lacks a key of a run. | It copies the key, and counts as repaired from a peer. |
+| The sender lacks a key of a run. | It copies the key [if that has a checksum](bug-wrong-key-of-follower-spread.md), and counts as repaired from a peer. |
 | A value differs, and the receiver is a learner. | It is refused until a scrub has rebuilt the wrong replica, so no old replica is dropped. |
 | A value differs, and the receiver is a voter. | The quorum may need it, so it gets the copy, and keeps its previous store in `damaged/`. |
 

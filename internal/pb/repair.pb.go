@@ -121,7 +121,9 @@ type Page struct {
 	AppliedIndex uint64     `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Run          *StoredRun `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
 	// Only with PageRequest.omits_content.
-	Digest        uint64 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The indexes of the values that are stored without a checksum, so that their keys may be wrong too. Ascending.
+	LegacyIndexes []int32 `protobuf:"varint,7,rep,packed,name=legacy_indexes,json=legacyIndexes,proto3" json:"legacy_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *Page) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *Page) GetLegacyIndexes() []int32 {
+	if x != nil {
+		return x.LegacyIndexes
+	}
+	return nil
 }
 
 type LogEntryRequest struct {
@@ -332,14 +341,15 @@ const file_outstep_v1_repair_proto_rawDesc = "" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x17\n" +
 	"\arun_uid\x18\x04 \x01(\x06R\x06runUid\x12#\n" +
 	"\romits_content\x18\x05 \x01(\bR\fomitsContent\x12!\n" +
-	"\fallows_stale\x18\x06 \x01(\bR\vallowsStale\"\xaa\x01\n" +
+	"\fallows_stale\x18\x06 \x01(\bR\vallowsStale\"\xd1\x01\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12'\n" +
 	"\x03run\x18\x05 \x01(\v2\x15.outstep.v1.StoredRunR\x03run\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"=\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12%\n" +
+	"\x0elegacy_indexes\x18\a \x03(\x05R\rlegacyIndexes\"=\n" +
 	"\x0fLogEntryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\x01\n" +

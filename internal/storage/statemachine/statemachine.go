@@ -30,7 +30,7 @@ type Comparison struct {
 	Cursor []byte
 	// End, unless nil, is the lowest key that is not to be compared.
 	End []byte
-	// CopiesPeerValues replaces a run's value that differs with the peer's, instead of reporting a mismatch.
+	// CopiesPeerValues takes a run's disputed keys and values from the peer, instead of reporting a mismatch.
 	CopiesPeerValues bool
 	// Peers is ignored where it fails. No peer has two calls at once.
 	Peers []PageReader
@@ -38,7 +38,7 @@ type Comparison struct {
 	BeforeRestore func(keyCount int) error
 }
 
-// MismatchError reports that a peer has another value in the page from Start to End.
+// MismatchError reports that a peer has another value, or a further key without a checksum, from Start to End.
 type MismatchError struct {
 	Start, End []byte
 	// Content describes Start for an operator.

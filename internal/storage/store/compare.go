@@ -48,6 +48,12 @@ type contentComparer struct {
 	*statemachine.Comparison
 }
 
+// peerEntry is an entry of a peer that the store lacks, or with isOwnKey has with another value.
+type peerEntry struct {
+	pageEntry
+	isOwnKey, isLegacy bool
+}
+
 // comparePage moves the cursor past the first page of section, unless it fails with another error than a mismatch.
 // Equal replicas end a page at the same key, so the peers send only digests unless those differ.
 func (c contentComparer) comparePage(section section) error {
@@ -74,9 +80,13 @@ func (c contentComparer) comparePage(section section) error {
 			other.GetDigest() == ownDigest && bytes.Equal(other.GetEnd(), own.GetEnd()) {
 			continue
 		}
-		entries, hasOtherValue := c.findDifferences(section, own, read)
+		entries := c.findDifferences(section, own, read)
+		// Only a checksum shows that a key which the store lacks is not a damaged one of the peer.
+		isDisputed := slices.ContainsFunc(entries, func(entry peerEntry) bool {
+			return entry.isOwnKey || entry.isLegacy
+		})
 		// Metadata is never copied, because it is also in memory.
-		if hasOtherValue && !c.CopiesPeerValues || section.run == nil && len(entries) > 0 {
+		if isDisputed && !c.CopiesPeerValues || section.run == nil && len(entries) > 0 {
 			mismatch = statemachine.MismatchError{
 				Start: section.Start, End: own.GetEnd(), Content: section.describeStart(),
 			}
@@ -91,11 +101,10 @@ func (c contentComparer) comparePage(section section) error {
 	return mismatch
 }
 
-// findDifferences compares own, the first page of section, with as much of its range as a peer can read. It
-// returns the peer's entries whose key own lacks, or has with another value.
+// findDifferences compares own, the first page of section, with as much of its range as a peer can read.
 func (c contentComparer) findDifferences(
 	section section, own *pb.Page, read statemachine.PageReader,
-) (entries []pageEntry, hasOtherValue bool) {
+) (entries []peerEntry) {
 	request := c.makePageRequest(section)
 	request.End, request.AllowsStale = own.GetEnd(), true
 	for bytes.Compare(request.Start, request.End) < 0 {
@@ -117,15 +126,16 @@ func (c contentComparer) findDifferences(
 			}
 			ownIndex, exists := slices.BinarySearchFunc(own.GetKeys(), key, bytes.Compare)
 			if value := other.GetValues()[index]; !exists || !bytes.Equal(own.GetValues()[ownIndex], value) {
-				entries, hasOtherValue = append(entries, pageEntry{key, value}), hasOtherValue || exists
+				_, isLegacy := slices.BinarySearch(other.GetLegacyIndexes(), int32(index))
+				entries = append(entries, peerEntry{pageEntry{key, value}, exists, isLegacy})
 			}
 		}
 	}
-	return entries, hasOtherValue
+	return entries
 }
 
 // restoreKeys writes entries unless their run has been dropped or rewound since it had rewindGeneration.
-func (c contentComparer) restoreKeys(run *run, rewindGeneration uint64, entries []pageEntry) error {
+func (c contentComparer) restoreKeys(run *run, rewindGeneration uint64, entries []peerEntry) error {
 	if err := c.BeforeRestore(len(entries)); err != nil {
 		return err
 	}
@@ -140,7 +150,12 @@ func (c contentComparer) restoreKeys(run *run, rewindGeneration uint64, entries 
 		batch := database.NewBatch()
 		defer batch.Close()
 		for _, entry := range entries {
-			if err := writeValue(batch, entry.key, entry.value); err != nil {
+			if entry.isLegacy { // A checksum would make it trusted in later comparisons.
+				err = batch.Set(entry.key, entry.value, nil)
+			} else {
+				err = writeValue(batch, entry.key, entry.value)
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -37,7 +37,7 @@ func (store *Store) ReadPage(request *pb.PageRequest) (*pb.Page, error) {
 		err = nil
 	}
 	if request.GetOmitsContent() {
-		page.Digest, page.Keys, page.Values = computePageDigest(page), nil, nil
+		page.Digest, page.Keys, page.Values, page.LegacyIndexes = computePageDigest(page), nil, nil, nil
 	}
 	return page, cmp.Or(store.damage.getInvalidity(), err)
 }
@@ -68,6 +68,9 @@ func fillPage(page *pb.Page, iterator *pebble.Iterator, request *pb.PageRequest)
 		value, err := readValue(iterator)
 		if err != nil {
 			return err
+		}
+		if stored := iterator.LazyValue(); stored.Len() == len(value) {
+			page.LegacyIndexes = append(page.LegacyIndexes, int32(len(page.Keys)))
 		}
 		page.End = makeNextKey(iterator.Key())
 		page.Keys = append(page.Keys, page.End[:len(iterator.Key())])
