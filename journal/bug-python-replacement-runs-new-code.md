@@ -16,5 +16,11 @@ other that finds different content exits: before it serves, or in an import hook
 generate the same module at every start. A model tester found that this ended a process whose step rewrote and imported its own module, so each process
 checks a path only once.
 
+**Other sources of modules.** A model tester of the clients got two versions into one run from an editable installation and from a zip file. The hook asked
+only the finder of `sys.path`, and took an archive's member for a module without a file. It now asks every later finder, and reads members.
+
+**Remaining.** A step that executes a file itself, as with `spec_from_file_location`, bypasses every import hook. A periodic comparison was rejected on paper,
+since it would come after the first answers. The case `load_directly` in `test_sources.py` is expected to fail.
+
 **Tests.** `test_child_is_not_replaced_after_a_change_of_a_module_that_a_step_imports`,
 `test_child_is_not_replaced_after_a_change_that_keeps_the_time_and_size` and `test_replacement_exits_if_a_module_changes_during_its_startup`, and `test_sources.py`.

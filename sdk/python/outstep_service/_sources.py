@@ -6,8 +6,9 @@ import json
 import os
 import sys
 import time
+import zipimport
 from collections.abc import Sequence
-from importlib.machinery import PathFinder
+from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import ModuleType
 
@@ -18,11 +19,21 @@ _READ_COUNT = 30
 _READ_INTERVAL_SECONDS = 0.1
 
 
+def _read_zip_member(path: str) -> bytes:
+    try:
+        return zipimport.zipimporter(os.path.dirname(path)).get_data(path)
+    except Exception as error:  # the import of this member fails too
+        raise OSError(f"cannot read {path!r} from an archive") from error
+
+
 def _read_content_id(path: str) -> str:
     """A deployment can keep a file's time and size. Extension modules are too large to read."""
-    if path.endswith(".py"):
-        return hashlib.sha256(Path(path).read_bytes()).hexdigest()
-    return str(os.path.getsize(path))
+    try:
+        if path.endswith(".py"):
+            return hashlib.sha256(Path(path).read_bytes()).hexdigest()
+        return str(os.path.getsize(path))
+    except NotADirectoryError:
+        return hashlib.sha256(_read_zip_member(path)).hexdigest()
 
 
 def _get_version(path: str) -> tuple[str, float, int]:
@@ -64,11 +75,18 @@ class SourceLog:
 
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
-    ) -> None:
-        """In sys.meta_path, claim a module before it loads. A reload has `target`."""
-        spec = PathFinder.find_spec(name, path) if target is None else None
-        if spec is not None and spec.origin is not None:
-            self._claim_content(spec.origin)
+    ) -> ModuleSpec | None:
+        """In sys.meta_path, claim what a later finder finds. A reload has `target`."""
+        if target is not None or self not in sys.meta_path:  # a tool may have wrapped this finder
+            return None
+        for finder in sys.meta_path[sys.meta_path.index(self) + 1 :]:
+            if not hasattr(finder, "find_spec"):
+                break
+            if (spec := finder.find_spec(name, path, target)) is not None:
+                if spec.has_location and spec.origin is not None:
+                    self._claim_content(spec.origin)
+                return spec  # so that no finder is asked twice
+        return None
 
     def _claim_content(self, path: str) -> None:
         """The first process to load `path` decides its content. Creating a link is atomic."""

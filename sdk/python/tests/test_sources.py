@@ -1,8 +1,10 @@
 """The first processes of a service must not run different code."""
 
+import contextlib
 import json
 import os
 import signal
+import zipfile
 
 import pytest
 from service_process import StartService, wait_until
@@ -70,3 +72,66 @@ def test_step_may_rewrite_and_import_its_own_module_again(start_service: StartSe
     service = start_service(source, "--processes=2")
     for version in range(3):
         assert json.loads(service.call_step({"output": version})[1]) == {"output": version}
+
+
+LOADING_PROGRAM = """
+    import importlib.util
+
+    class EditableFinder:
+        def find_spec(self, name, path, target=None):
+            if name == "editable":
+                return importlib.util.spec_from_file_location(name, os.path.abspath("helper.py"))
+
+    sys.dont_write_bytecode = True
+    sys.meta_path.append(EditableFinder())
+
+    def load_editable():
+        return __import__("editable")
+
+    def load_zipped():
+        sys.path.append(os.path.abspath("helper.zip"))
+        return __import__("zipped")
+
+    def load_directly():
+        spec = EditableFinder().find_spec("editable", None)
+        module = sys.modules["editable"] = importlib.util.module_from_spec(spec)
+        spec.loader.exec_module(module)
+        return module
+
+    def step(request):
+        return {"output": [os.getpid(), LOAD().VERSION]}
+    """
+
+
+@pytest.mark.parametrize(
+    "function_name",
+    [
+        "load_editable",
+        "load_zipped",
+        pytest.param(
+            "load_directly",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.RaisesExc(AssertionError, match="served two versions")
+            ),
+        ),
+    ],
+)
+def test_step_does_not_load_another_version_from_outside_the_path_directories(
+    start_service: StartService, function_name: str
+) -> None:
+    service = start_service(LOADING_PROGRAM.replace("LOAD", function_name), "--processes=2")
+
+    def write_module(version: int) -> None:
+        (service.directory / "helper.py").write_text(f"VERSION = {version}")
+        with zipfile.ZipFile(service.directory / "helper.zip", "w") as archive:
+            archive.writestr("zipped.py", f"VERSION = {version}")
+
+    write_module(1)
+    first_pid, _ = json.loads(service.call_step()[1])["output"]
+    write_module(2)
+    os.kill(first_pid, signal.SIGSTOP)
+    response = None
+    with contextlib.suppress(ConnectionError):
+        response = service.call_step()
+    assert response is None, "served two versions"
+    wait_until(lambda: ".py' has changed" in service.read_log())
