@@ -171,23 +171,24 @@ func restoreBeforeSubmission(h *harness) {
 // readWithoutMajority requires that the comparison of histories needs no quorum. Servers 1 and 2 keep that of shard 0.
 func readWithoutMajority(h *harness) {
 	prepareOtherRuns(h).advanceRun("other", 2, 2)
-	assertServed := func(path string) {
+	assertStatusCode := func(expected int, path string) {
 		for _, server := range h.Servers[:2] {
 			statusCode, body := server.FetchPath("/v1/runs/other" + path)
-			assert.Equal(h.t, http.StatusOK, statusCode, "%s on %s: %.200s", path, server.Name, body)
+			assert.Equal(h.t, expected, statusCode, "%s on %s: %.200s", path, server.Name, body)
 		}
 	}
 	h.recorder.RecordOutage(func() {
 		sleepThroughTimeouts() // The followers apply the last steps.
 		cluster.Kill(h.Servers[3:]...)
 		sleepThroughTimeouts()
-		assertServed("/snapshots/2")
-		assertServed("/agents/4/steps/2?by=index")
+		assertStatusCode(http.StatusOK, "/snapshots/2")
+		assertStatusCode(http.StatusOK, "/agents/4/steps/2?by=index")
 
-		cluster.Kill(h.Servers[2]) // Shard 4 has no replica left.
+		cluster.Kill(h.Servers[2]) // Shard 4 has no replica left, so nothing shows that it has the same history.
 		sleepThroughTimeouts()
-		assertServed("/agents/0/steps/2?by=index")
+		assertStatusCode(http.StatusServiceUnavailable, "/agents/0/steps/2?by=index")
 		startProcesses(h.Servers[2:]...)
 		h.WaitUntilReady()
+		assertStatusCode(http.StatusOK, "/agents/0/steps/2?by=index")
 	})
 }
