@@ -9,8 +9,8 @@ import (
 	"outstep/test/fixtures/knownbug"
 )
 
-// runJobAfterLosingLocalDisks kills a job in step 2 of 2, erases LOCAL_DIRECTORY, and waits for the next job to exit.
-func runJobAfterLosingLocalDisks(t *testing.T, modelSettings string) *mockModel {
+// runJobAfterLosingLocalDisks kills a job in step 2 of 2, erases LOCAL_DIRECTORY, and returns the next job at its exit.
+func runJobAfterLosingLocalDisks(t *testing.T, modelSettings string) (*mockModel, *process) {
 	site := newSlurmSite(t)
 	site.variables = []string{"BACKUP_SECONDS=3600", "BUDGET_PARTS=1"}
 	model, release := startHoldingModel(t, 2)
@@ -20,17 +20,19 @@ func runJobAfterLosingLocalDisks(t *testing.T, modelSettings string) *mockModel 
 	site.killJob(job)
 	close(release)
 	require.NoError(t, os.RemoveAll(site.localDirectory))
-	waitUntil(t, "the second job exits", site.startJob(scenarioPath, "town").hasExited)
-	return model
+	job = site.startJob(scenarioPath, "town")
+	waitUntil(t, "the second job exits", job.hasExited)
+	return model, job
 }
 
 func TestASlurmJobOnOtherNodesKeepsTheStepsInLocalDirectory(t *testing.T) {
-	calls := runJobAfterLosingLocalDisks(t, "kind: http").getCalls()
-	require.Greater(t, len(calls), 2)
-	require.Equal(knownbug.ExpectFailure(t), 2, calls[2].Step, "the step of the second job's first call")
+	model, job := runJobAfterLosingLocalDisks(t, "kind: http")
+	job.requireExit(0)
+	require.Equal(knownbug.ExpectFailure(t), 2, model.getCalls()[2].Step, "the step of the second job's first call")
 }
 
 func TestASlurmJobOnOtherNodesKeepsTheUnspentPartOfABudget(t *testing.T) {
-	model := runJobAfterLosingLocalDisks(t, "kind: http\n  budget: {calls: 100}")
-	require.Greater(knownbug.ExpectFailure(t), len(model.getCalls()), 2, "calls of both jobs")
+	_, job := runJobAfterLosingLocalDisks(t, "kind: http\n  budget: {calls: 100}")
+	require.NotContains(knownbug.ExpectFailure(t), job.stderr.String(), "may have spent a whole budget")
+	job.requireExit(0)
 }
