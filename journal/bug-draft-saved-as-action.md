@@ -27,3 +27,4 @@ retry was rejected on paper, since a model can repeat a draft too.
 language also refuses the second, and the guide promises that whole sentences are accepted, which a prompt that asks for reasoning needs.
 `TestSentenceThatAnnouncesADraftInAnotherLanguageIsRecognized` is expected to fail.
 A harmless label with an unlisted word cannot be told from that of a draft either, so `TestAnUnusualHarmlessLabelIsAccepted` is too.
+A run keeps its revision, so `TestDraftLabelInAnotherLanguageIsRecognizedInRevision2` is expected to fail too.

@@ -21,4 +21,4 @@ removed. That holds after restarts, and while the leftover process still runs.
 
 **Cost.** The ids cannot be added later.
 
-**Test.** `TestDecommissionOfEarlierServersDismissesALeftoverWorker`.
+**Tests.** `TestDecommissionOfEarlierServersDismissesALeftoverWorker`. `TestALeftoverWorkerOfALargerClusterLeavesNoEvidence` is expected to fail.
