@@ -20,6 +20,13 @@ model that kept its label paused the run. The list now has the usual words of su
 `TestReply_LabelOfTheAnswerOrOfItsAgentIsAccepted` and `TestObjectUnderAHarmlessLabelIsSaved` cover it. Accepting a label that survives a
 retry was rejected on paper, since a model can repeat a draft too.
 
+**A third regression.** A model tester of that change had `Choice A:`, `Solution 1:`, `The format is:` and `a0007 says:`, from another agent, saved. Digits
+were dropped before the comparison, and a last `A` passed as an article. A number or such a letter must now belong to the step or to the agent's id, and
+`format` has left the list, so `JSON format:` costs a retry. `TestReply_LabelOfACandidateOrOfAnotherAgentIsRefused` covers it.
+
+**Markdown.** A model tester of the clients put `>`, `-`, `1.` or `---` between `Entwurf:` and the object, which was saved, because only the last line was
+read. Last lines without a letter are now skipped. `TestReply_LabelIsFoundAcrossMarkdownPunctuation` covers it.
+
 **Tests.** `TestReply_DraftInSeveralWordsOrWithdrawnIsRefused`, `TestReply_UnknownLabelIsRefusedFromRevision3` and
 `TestDraftLabelInAnotherLanguageIsRecognized`.
 

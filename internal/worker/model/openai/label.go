@@ -4,16 +4,19 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 var (
 	// leadInPattern matches the text after the last line break, end of a sentence or token such as <|message|>.
 	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।|]*\z`)
+	// wordlessLinesPattern matches the last lines if they have no letter, such as a rule or the marker of a list item.
+	wordlessLinesPattern = regexp.MustCompile(`\n\PL*\z`)
 	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.
 	innerPeriodPattern = regexp.MustCompile(`\b(?:Mrs?|Ms|Dr|Prof|St)\.|\.( *[\p{Ll}\d])`)
-	// labelWordPattern matches a word, or about as much of a script that has no spaces.
+	// labelWordPattern matches a number, a word, or about as much of a script that has no spaces.
 	labelWordPattern = regexp.MustCompile(
-		`[\p{Han}\p{Hiragana}\p{Katakana}]{1,2}|[\p{Thai}\p{Lao}\p{Khmer}\p{Myanmar}]{1,5}|[\pL\pM]+`)
+		`\pN+|[\p{Han}\p{Hiragana}\p{Katakana}]{1,2}|[\p{Thai}\p{Lao}\p{Khmer}\p{Myanmar}]{1,5}|[\pL\pM]+`)
 
 	// answerWords must have no word that marks a draft in any label of three, such as first, possible, plan, or a
 	// negation. Phrases in a script without spaces are listed whole, since labelWordPattern splits them by length.
@@ -21,7 +24,7 @@ var (
 		a an the this that my our your s m ll i it is am are as in of for to and with here you go do does will
 		sure ok okay alright certainly course so then now thus therefore hence assistant agent character
 		next current chosen selected updated corrected revised fixed valid formatted requested resulting complete
-		object format actions decision choice result conclusion solution move step turn
+		object actions decision choice result conclusion solution move step turn
 		say says decide decides decided choose chooses chose respond responds responding replies replying answers
 		antwort aktion ausgabe entscheidung ergebnis meine die nächste endgültige finale hier ist
 		réponse sortie décision résultat ma mon la l prochaine suivante voici
@@ -40,9 +43,33 @@ func splitLabelWords(text string) []string {
 // answer nor the agent. Labels of drafts cannot be listed for every language, so only those of answers are.
 func endsWithUnknownLabel(text, agentID string) bool {
 	const maxLabelWords = 3
-	leadIn := leadInPattern.FindString(innerPeriodPattern.ReplaceAllString(strings.TrimSpace(text), " $1"))
-	words := labelWordPattern.FindAllString(strings.ToLower(leadIn), maxLabelWords+1)
-	return len(words) <= maxLabelWords && slices.ContainsFunc(words, func(word string) bool {
-		return !slices.Contains(answerWords, word) && !slices.Contains(splitLabelWords(agentID), word)
-	})
+	text = strings.TrimSpace(wordlessLinesPattern.ReplaceAllString(text, ""))
+	words := splitLabelWords(leadInPattern.FindString(innerPeriodPattern.ReplaceAllString(text, " $1")))
+	if len(slices.DeleteFunc(slices.Clone(words), isNumber)) > maxLabelWords {
+		return false
+	}
+	idWords := splitLabelWords(agentID)
+	for index, word := range words {
+		isKnown := slices.Contains(answerWords, word) || slices.Contains(idWords, word)
+		if isNumber(word) || index == len(words)-1 && (word == "a" || word == "i") {
+			isKnown = isOwnNumber(word, words[:index], idWords)
+		}
+		if !isKnown {
+			return true
+		}
+	}
+	return false
+}
+
+func isNumber(word string) bool { return strings.ContainsFunc(word, unicode.IsNumber) }
+
+// isOwnNumber reports whether number, which may be a letter as in "Choice A", is that of the step or of the agent.
+// Any other enumerates candidates or names another agent.
+func isOwnNumber(number string, earlierWords, idWords []string) bool {
+	if len(earlierWords) == 0 {
+		return slices.Contains(idWords, number)
+	}
+	previous := earlierWords[len(earlierWords)-1]
+	return previous == "step" || previous == "turn" ||
+		slices.Contains(idWords, number) && (previous == "agent" || slices.Contains(idWords, previous))
 }

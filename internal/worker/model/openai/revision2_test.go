@@ -138,6 +138,26 @@ func TestReply_LabelOfTheAnswerOrOfItsAgentIsAccepted(t *testing.T) {
 	}
 }
 
+func TestReply_LabelIsFoundAcrossMarkdownPunctuation(t *testing.T) {
+	for _, separator := range []string{"\n> ", "\n- ", "\n1. ", "\n---\n", "\n\n> ```json\n> "} {
+		for before, isAccepted := range map[string]bool{"Entwurf:": false, "Antwort:": true, "Ich grüße.": true} {
+			_, err := parseReply(before+separator+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3})
+			assert.Equal(t, isAccepted, err == nil, "%q: %v", before+separator, err)
+		}
+	}
+}
+
+func TestReply_LabelOfACandidateOrOfAnotherAgentIsRefused(t *testing.T) {
+	for label, isAccepted := range map[string]bool{
+		"Choice A:": false, "Solution 1:": false, "Action I:": false, "回答１：": false, "The format is:": false,
+		"a7 says:": false, "a10:": false, "Agent 7 chose:": false, "Erster Entwurf Nr. 1:": false,
+		"a1 says:": true, "A1's action:": true, "Agent 1 chose:": true, "Action for turn 7:": true, "I choose:": true,
+	} {
+		_, err := parseReply(label+"\n"+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3, agentID: "a1"})
+		assert.Equal(t, isAccepted, err == nil, "%q: %v", label, err)
+	}
+}
+
 func TestValidateAgent_RefusesMemoriesThatTheFirstStepWouldDrop(t *testing.T) {
 	adapter := newTestAdapter(t, "Hello")
 	agent := &world.Agent{Private: []byte(`{"memories":[{"text":"a"},{"text":"b"}]}`)}
