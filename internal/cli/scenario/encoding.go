@@ -48,15 +48,29 @@ func (checker *encodingChecker) isMixed() bool {
 		return utf16RowPattern.Match(checker.tail)
 	}
 	end := checker.tail[bytes.LastIndexByte(checker.tail, 0)+1:]
+	if checker.totalBytes%2 == 1 || checker.hasAppendedRow(end) {
+		return true
+	}
 	_, lastLines, _ := bytes.Cut(end, []byte("\n")) // tail can begin inside a character
 	if !utf8.Valid(lastLines) || !utf8RowPattern.Match(end) {
 		return false
 	}
-	if checker.totalBytes%2 == 1 || len(end) == tailBytes || utf8LinePattern.Match(end) {
+	if len(end) == tailBytes || utf8LinePattern.Match(end) {
 		return true
 	}
 	// Many UTF-16 characters contain the byte of a line feed or a delimiter, so only a complete row is evidence.
 	rows := end[len(end)%2:] // without the second byte of a character
 	return (len(lastLines) > 0 || utf8.Valid(rows)) &&
 		bytes.Count(rows, []byte(checker.delimiter)) >= checker.delimiterCount
+}
+
+// hasAppendedRow reports whether a UTF-8 line break and a complete row of several cells follow any character of end,
+// which is the end of a UTF-16 file of even length.
+func (checker *encodingChecker) hasAppendedRow(end []byte) bool {
+	for rows := end[len(end)%2:]; len(rows) > 0; rows = rows[2:] {
+		if (rows[0] == '\n' || string(rows[:2]) == "\r\n") && utf8.Valid(rows) {
+			return checker.delimiterCount > 0 && bytes.Count(rows, []byte(checker.delimiter)) >= checker.delimiterCount
+		}
+	}
+	return false
 }

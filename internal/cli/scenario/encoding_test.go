@@ -31,6 +31,10 @@ func TestRowsThatWereAppendedInAnotherEncodingAreRefused(t *testing.T) {
 			encodeText("\ufeffid,job,age\nada,baker,3") + "\r\nbo;smith",
 			encodeText("\ufeffid,job\nada,baker") + "\nbob," + strings.Repeat("ab", 3000) + "\n",
 			encodeText("\ufeffid\nada\n") + "bob\n",
+			encodeText("\ufeffid\nada\n") + "bob",
+			encodeText("\ufeffid,city\nada,上阳") + "\nbo,Rome1\n",
+			encodeText("\ufeffid,city\nada,上阳") + "\nbo,Rome\n",
+			encodeText("\ufeffid,city\nada,ગુજરાત") + "\r\nbo,Zürich",
 			"id,job\nada,baker\n" + encodeText("bo,smith"),
 		} {
 			assert.ErrorIs(t, scanCSVText(text), errMixedEncodings, "%.64q", text)
@@ -45,7 +49,7 @@ func TestUTF16TextThatAlsoSpellsAUTF8RowIsAccepted(t *testing.T) {
 	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
 		for _, text := range []string{
 			"id,name\nada,井上三郎", "id,name\nada,山上", "id,mood\nada,fine 😊", "id,x,city\nada,1,上本町", "id\n😊",
-			"id,name\nada,ਗੁਰਪ੍ਰੀਤ",
+			"id,name\nada,ਗੁਰਪ੍ਰੀਤ", "id,city\nada,ગુજરાત", "id\n上阳上海", "id,x,city\nada,1,上阳上本町",
 		} {
 			encoded, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(text)
 			require.NoError(t, err)

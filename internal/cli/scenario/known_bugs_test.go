@@ -14,3 +14,9 @@ func TestUTF16TextThatSpellsACompleteUTF8RowIsAccepted(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(knownbug.ExpectFailure(t), scanCSVText(encoded))
 }
+
+func TestUTF8RowThatSpellsUTF16TextIsRefusedInAFileOfOneColumn(t *testing.T) {
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id\nada")
+	require.NoError(t, err)
+	require.ErrorIs(knownbug.ExpectFailure(t), scanCSVText(encoded+"\nbob"), errMixedEncodings)
+}
