@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -63,7 +64,7 @@ func applyResubmission(
 	entry *pb.Run, progress *pb.Progress, request *pb.SubmitRequest, agentsDigest []byte,
 ) (relaxedLimits []string, err error) {
 	if request.GetIsBudgetOnly() {
-		return applyBudget(entry, request.GetSpec().GetModel().GetBudget())
+		return applyBudget(entry, request.GetSpec().GetModel().GetBudget(), request.GetExplicitKeys())
 	}
 	if steps := request.GetSpec().GetSteps(); steps > entry.GetSpec().GetSteps() {
 		if entry.GetState() == pb.RunState_RUN_STATE_CANCELED {
@@ -108,14 +109,19 @@ func applyResubmission(
 	return relaxedLimits, err
 }
 
-// applyBudget sets the amounts that budget names. The result must be valid with the settings that the run keeps.
-func applyBudget(entry *pb.Run, budget map[string]float64) (relaxedLimits []string, err error) {
+// applyBudget sets the amounts that budget names, and removes the others that explicitKeys names. The result must be
+// valid with the settings that the run keeps.
+func applyBudget(entry *pb.Run, budget map[string]float64, explicitKeys []string) (relaxedLimits []string, err error) {
+	const section = "model.budget"
 	spec := proto.CloneOf(entry.GetSpec())
+	maps.DeleteFunc(spec.GetModel().GetBudget(), func(name string, _ float64) bool {
+		return slices.Contains(explicitKeys, section) || slices.Contains(explicitKeys, section+"."+name)
+	})
 	proto.Merge(spec, &pb.RunSpec{Model: &pb.Model{Budget: budget}})
 	if err := settings.ValidateSpec(spec); err != nil {
 		return nil, err
 	}
-	relaxedLimits, err = reconcileLimits(entry, spec.GetModel(), nil)
+	relaxedLimits, err = reconcileLimits(entry, spec.GetModel(), explicitKeys)
 	entry.Spec = spec
 	return relaxedLimits, err
 }

@@ -63,6 +63,24 @@ func TestABudgetOnlyResubmissionKeepsAllOtherSettings(t *testing.T) {
 	require.True(t, proto.Equal(expected, entry), entry.String())
 }
 
+func TestABudgetOnlyResubmissionRemovesABudgetByName(t *testing.T) {
+	for key, expected := range map[string]map[string]float64{
+		"model.budget.calls": {"tokens": 7, "usd": 2},
+		"model.budget":       {"usd": 2},
+		"model.budget.usd":   {"calls": 5, "tokens": 7, "usd": 2},
+		rateKey:              {"calls": 5, "tokens": 7, "usd": 2},
+	} {
+		entry := &pb.Run{State: paused, Spec: newTestSpec(1, 5)}
+		entry.Spec.Model.Budget = map[string]float64{"calls": 5, "tokens": 7, "usd": 3}
+		request := &pb.SubmitRequest{IsBudgetOnly: true, Spec: newTestSpec(1, 5), ExplicitKeys: []string{key}}
+		request.Spec.Model.Budget = map[string]float64{"usd": 2}
+		relaxedLimits, err := applyResubmission(entry, &pb.Progress{}, request, nil)
+		require.NoError(t, err, key)
+		require.Equal(t, expected, entry.GetSpec().GetModel().GetBudget(), key)
+		require.Len(t, relaxedLimits, 3-len(expected), key)
+	}
+}
+
 func TestARefusedChangeOfReuseNamesTheScenarioKey(t *testing.T) {
 	_, _, err := resubmit(paused, &pb.SubmitRequest{}, func(spec *pb.RunSpec) { spec.ReusedRun = "base" })
 	require.ErrorContains(t, err, `the origin for from.reuse changed from "" to "base"`)
