@@ -8,3 +8,7 @@
 reservation still bounds the whole cost.
 
 **Test.** `TestRerunFollowsAChainThatAResumeHasExtended`.
+
+**Under a budget.** A model tester of the clients found that a rerun of one step with eight replies still failed, with 99,987 calls left, because it had
+reserved six attempts a step. When that is spent, the rerun of an OpenAI model now reserves the other 14, as far as the budget has them. Reserving 20 at the
+start was rejected on paper, since a killed rerun keeps its whole reservation. `TestRerunFollowsALongChainWithinABudget` covers it.

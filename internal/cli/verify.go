@@ -183,10 +183,23 @@ func (check *verification) rerunModel(
 		return err
 	}
 	caller := rerun.NewCaller(modelCaller, check.ids, settings, reservation)
+	var extensionID uint64
+	caller.SetReserveFunc(func(attemptCount int64) *pb.Reservation {
+		id, extension, err := run.ReserveRerun(
+			getAbortContext(ctx), run.RunReference, 1, callCount*attemptCount, meanUsage)
+		extensionID = id // A failed request may still have reserved.
+		if err != nil {
+			return nil
+		}
+		return extension
+	})
 	check.config.Model = caller.CallModel
 	check.config.Concurrency = min(check.slotCount, cmp.Or(int(settings.GetMaxConcurrentCalls()), check.slotCount))
 	err = check.verifyRecords(ctx)
 	settleErr := run.SettleRerun(getAbortContext(ctx), run.RunReference, rerunID, caller.GetSpending())
+	if settleErr == nil && extensionID != 0 {
+		settleErr = run.SettleRerun(getAbortContext(ctx), run.RunReference, extensionID, nil)
+	}
 	if settleErr != nil {
 		settleErr = fmt.Errorf("the rerun's unused reservation still counts against the budget: %w", settleErr)
 	}

@@ -3,6 +3,7 @@
 package knownbugs
 
 import (
+	"encoding/json"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -78,4 +79,32 @@ func TestRerunFollowsAChainThatAResumeHasExtended(t *testing.T) {
 	c.completeRun("town", buildScenario(buildAgents(1, nil), 2, model.buildOpenAISettings(nil)))
 	invalidCount.Store(6)
 	c.runCommand("verify", "town", "--rerun")
+}
+
+func TestRerunFollowsALongChainWithinABudget(t *testing.T) {
+	longtest.SkipIfShort(t)
+	for budget, isSufficient := range map[int64]bool{1000: true, 8: false} {
+		t.Run(fmt.Sprint(budget), func(t *testing.T) {
+			c := startCluster(t)
+			var invalidCount, callCount atomic.Int64
+			model := startModel(t, func(call *modelCall) any {
+				callCount.Add(1)
+				if invalidCount.Add(-1) >= 0 {
+					return buildCompletion("no object")
+				}
+				return respondSilently(call)
+			})
+			scenario := buildScenario(buildAgents(1, nil), 1, model.buildOpenAISettings(nil))
+			c.completeRun("town", scenario, "--set", fmt.Sprint("model.budget.calls=", budget))
+			invalidCount.Store(7)
+			result := c.tryCommand("verify", "town", "--rerun")
+			require.Equal(t, isSufficient, result.exitCode == 0, result.stderr)
+			require.Equal(t, min(budget, 9), callCount.Load())
+			var status struct {
+				RerunUsage map[string]int64 `json:"rerun_usage"`
+			}
+			require.NoError(t, json.Unmarshal([]byte(c.tryCommand("status", "town", "--json").stdout), &status))
+			require.Equal(t, callCount.Load()-1, status.RerunUsage["calls"])
+		})
+	}
 }

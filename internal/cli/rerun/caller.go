@@ -64,6 +64,14 @@ func NewCaller(caller *model.Caller, ids world.AgentIDs, settings *pb.Model, res
 	}
 }
 
+// SetReserveFunc lets the caller reserve once more, for attemptCount further attempts at each step, if chains of
+// invalid replies can exhaust its reservation. reserve returns nil if it fails. It must be set before the first call.
+func (rerun *Caller) SetReserveFunc(reserve func(attemptCount int64) *pb.Reservation) {
+	if isOpenAI := !rerun.hasFreeResponses; isOpenAI {
+		rerun.meter.reserveMore = func() *pb.Reservation { return reserve(maxChainedAttemptCount - MaxAttemptCount) }
+	}
+}
+
 // GetSpending returns what the calls so far count against each budget.
 func (rerun *Caller) GetSpending() map[string]float64 { return rerun.meter.getSpending() }
 

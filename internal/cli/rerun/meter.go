@@ -2,6 +2,7 @@ package rerun
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,9 +14,10 @@ import (
 // meter keeps concurrent calls within a reservation. A call of unknown cost, in flight, failed or without usage, is
 // charged the higher of the run's mean cost and the rerun's.
 type meter struct {
+	mutex       sync.Mutex
 	reservation *pb.Reservation
-
-	mutex sync.Mutex
+	// reserveMore, if not nil, is called once, when reservation is exhausted. It returns nil if it fails.
+	reserveMore func() *pb.Reservation
 	// callEnded is signaled whenever runningCount falls.
 	callEnded *sync.Cond
 	// billedCount includes the running calls.
@@ -67,14 +69,31 @@ func (meter *meter) startCall() error {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
 	for name := meter.findExhausted(); name != ""; name = meter.findExhausted() {
-		if meter.runningCount == 0 {
+		switch {
+		case meter.runningCount > 0:
+			meter.callEnded.Wait()
+		case meter.reserveMore != nil:
+			meter.extendReservation(meter.reserveMore())
+			meter.reserveMore = nil
+		default:
 			return fmt.Errorf("the rerun has spent what it could reserve of the budget for %s", name)
 		}
-		meter.callEnded.Wait()
 	}
 	meter.billedCount++
 	meter.runningCount++
 	return nil
+}
+
+// extendReservation ignores an extension for other budgets, since totals lacks the costs of a new one.
+func (meter *meter) extendReservation(extension *pb.Reservation) {
+	allowances := meter.reservation.GetAllowances()
+	if !maps.EqualFunc(allowances, extension.GetAllowances(), func(_, _ float64) bool { return true }) {
+		return
+	}
+	for name, allowance := range extension.GetAllowances() {
+		allowances[name] += allowance
+	}
+	meter.reservation.UnreservedAmounts = extension.GetUnreservedAmounts()
 }
 
 // findExhausted returns the name of an allowance that admits no further call, or "".
