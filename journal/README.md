@@ -128,6 +128,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A service that answers only full batches never got one](bug-batch-server-never-answered.md)
 - [A blocked stderr kept outstep run from restarting a crashed process](bug-blocked-stderr-prevented-restarts.md)
 - [A broken link blocked a decommission, and the status ignored others](bug-broken-link-blocked-removal.md)
+- [`submit --budget-only` ignored the removal of a budget](bug-budget-only-ignored-a-removal.md)
 - [A briefly absent CA file broke the link to a new server until a restart](bug-ca-file-read-again.md)
 - [Calls started after a pause had returned, if only the server saw the connection close](bug-call-after-pause.md)
 - [Calls reached an endpoint that rejected all of them during its Retry-After](bug-calls-during-retry-after.md)
@@ -137,6 +138,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [New replicas copied a wrong value before a scrub had found it](bug-checkpoint-copied-wrong-value.md)
 - [A checkpoint from before a founding blocked the repair of a replica](bug-checkpoint-outlived-a-founding.md)
 - [A repeated, delayed or abandoned control request overrode a later one](bug-control-requests-had-no-order.md)
+- [A copy of a wrong value discredited or replaced the only correct replica](bug-copy-discredited-correct-replica.md)
 - [A second corruption that a restart found raised no alert](bug-corruption-at-restart-raised-no-alert.md)
 - [A crash-looping server canceled its own healing at every start](bug-crash-loop-canceled-healing.md)
 - [A large crowd on many slots took the coordinator past 6 GiB](bug-crowd-filled-the-coordinator.md)
@@ -163,6 +165,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [An empty replica ended another one's check for a rollback](bug-empty-peer-ended-the-rollback-check.md)
 - [calls_per_endpoint doubled if two runs spelled one URL differently](bug-endpoint-limit-url-spelling.md)
 - [With regions, `explain` named an agent that did not block](bug-explain-named-no-blocker.md)
+- [With regions, `explain` waited for tens of seconds or failed](bug-explain-timed-out-with-regions.md)
 - [An export reported a rewind that did not happen](bug-export-reports-false-rewind.md)
 - [An export to /dev/fd/1 replaced the file to which the shell was appending](bug-export-to-descriptor-replaced-file.md)
 - [Two exports of a stopped data directory deadlocked](bug-exports-deadlock.md)
@@ -172,6 +175,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A billed failure that reported another usage name was free](bug-failure-with-other-usage-was-free.md)
 - [The fault checkers accepted histories that break promises](bug-fault-checker-exemptions.md)
 - [A faulty read at a start overwrote the intact last frame of the log](bug-faulty-read-overwrote-last-frame.md)
+- [One faulty read of the manifest destroyed an intact store](bug-faulty-read-truncated-manifest.md)
 - [Three rejected steps stopped a slow run for good](bug-few-rejected-steps-renewed-a-ban.md)
 - [`--replicas 5` needed five peers even to join a cluster](bug-five-replicas-needed-five-peers.md)
 - [A flipped bit in the last log frame was taken for a torn write](bug-flipped-last-frame-taken-for-a-torn-write.md)
@@ -179,10 +183,12 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A fork of a fork could not undo a wake](bug-fork-cannot-undo-wake.md)
 - [A fork answered zero for totals that it did not have](bug-fork-totals-are-zero.md)
 - [A stale server and two empty disks founded an old history](bug-founding-from-a-stale-map.md)
+- [Fragments of a large input let calls start after a pause had returned](bug-fragments-started-calls-after-pause.md)
 - [Garbage doubled the memory of a worker with large records](bug-garbage-doubled-large-records.md)
 - [A gRPC request without the token took gigabytes of memory](bug-grpc-message-before-token.md)
 - [A run whose model began to hang took all slots](bug-hanging-run-took-all-slots.md)
 - [Hedging counted the wrong call's usage](bug-hedge-usage-of-wrong-call.md)
+- [A scan sent records under the history id from before a reopening](bug-history-id-lagged-behind-reopening.md)
 - [A server whose disk hung never exited](bug-hung-disk-prevented-exit.md)
 - [Impossible token counts nearly stopped a run](bug-impossible-token-counts.md)
 - [Initial memories beyond max_memories were silently dropped](bug-initial-memories-dropped.md)
@@ -199,6 +205,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A large input on a slow link ends a worker's session](bug-large-input-ends-session.md)
 - [The only worker stayed suspended](bug-last-worker-stays-suspended.md)
 - [A leader that received only small packets stopped every run](bug-leader-received-only-small-packets.md)
+- [A leftover process of a larger cluster prevented 404 for good](bug-leftover-process-prevented-404.md)
 - [Prefetched tasks and a second model name exceeded the limits on calls](bug-limits-ignored-prefetching-and-model-names.md)
 - [A shard that was restored from a copy made before the upgrade still voted](bug-log-from-before-the-upgrade-voted.md)
 - [A lost record pinned its shard, and took records that a replica still had with it](bug-lost-record-pinned-its-shard.md)
@@ -223,6 +230,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [Paid calls that omitted the budget's name counted as free](bug-paid-calls-without-usage-were-free.md)
 - [Filters on a Parquet export returned no rows](bug-parquet-page-index.md)
 - [A partition between the majorities of two shards stopped the run](bug-partition-between-majorities.md)
+- [A run with large messages nearly stops between the majorities of two shards](bug-partition-stalls-inboxes.md)
 - [A pause erased the cost of responses without usage](bug-pause-forgot-unreported-calls.md)
 - [A pause step let hedges spend the budget of later steps](bug-pause-step-budget-surplus.md)
 - [A paused run's calls_per_endpoint throttled the other runs](bug-paused-run-kept-endpoint-limit.md)
@@ -260,6 +268,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A relay that knew no leader held its workers' records forever](bug-relay-without-leader.md)
 - [Commands, workers and servers of different releases ignored each other's new fields](bug-releases-ignore-new-fields.md)
 - [Removed servers that booted again served an old history](bug-removed-servers-served-an-old-history.md)
+- [The repair of a table copies one peer's missing key](bug-repair-copied-missing-key.md)
 - [A replica that was repaired from a wrong peer helped to outvote the correct one](bug-repair-outvotes-correct-replica.md)
 - [A replaced server was ready before its replicas were rebuilt](bug-replaced-server-was-ready-early.md)
 - [verify --rerun reported a correct record as different after a model change](bug-rerun-before-model-change.md)
@@ -307,6 +316,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A spent quota with a long Retry-After never paused the run](bug-spent-quota-with-long-retry-after.md)
 - [A repaired file was reported as damaged again](bug-stale-damage-report.md)
 - [Uploads through a frozen server blocked every large submission and restore](bug-stalled-uploads-kept-their-permits.md)
+- [A start on a full disk panicked](bug-start-on-full-disk-panicked.md)
 - [A brief read error at startup halted an intact store until the next restart](bug-startup-read-error-halts-store.md)
 - [A worker that lacked CPU time lost its session, and its calls were repeated](bug-starved-worker-lost-its-calls.md)
 - [A status joined a pause with the clocks after the resume](bug-status-joined-pause-with-later-clocks.md)
@@ -342,6 +352,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A server without a quorum answered 409 for a snapshot that another had served](bug-waiting-snapshot-refused-without-quorum.md)
 - [OpenAI agents walked at half speed or far off their line](bug-walk-not-straight.md)
 - [One worker that could not open new connections stopped the run](bug-worker-without-new-connections.md)
+- [A correct leader copied the wrong key of one follower](bug-wrong-key-of-follower-spread.md)
 - [A replica served a changed value under valid block checksums](bug-wrong-value-is-served.md)
 - [A scenario value such as #ff0000 or >5 was silently dropped](bug-yaml-drops-values.md)
 - [One zone held a shard's majority in a healthy cluster](bug-zone-held-a-majority.md)

@@ -32,3 +32,6 @@ While no replica of one shard answers, the records of the other shards get 503 t
 
 `TestMixedHistoriesStayUnreadableWhileAShardIsDown`, `TestAPointReadNeedsOneReplicaOfEveryShard` and
 `TestTheHistoryIDChangesIfAReopenedShardSavesASelectedStepAgain` cover the last two rows. The last row was not reproduced on real processes.
+
+**A fault case changed.** `reads_without_a_majority` required a record while another shard had no replica at all. A server cannot tell that
+state from a mixed history, so the case now requires 503 there, and 200 after the restart. Its reads without a quorum are unchanged.

@@ -218,7 +218,7 @@ func TestExplanationEndsAtNoIdleAgentThatARegionMayHaveAdvanced(t *testing.T) {
 	for range maxSlowIntervalCount + 1 {
 		f.runInterval(0)
 	}
-	require.NotContains(t, f.explainAgent(waiter), "00 unknown", "the regions of a stalled run are revoked")
+	require.Equal(t, []string{"00 ready"}, f.explainAgent(waiter), "the regions of a stalled run are revoked")
 }
 
 func TestCallBudgetIsExactAndPausesADelegatedRun(t *testing.T) {
