@@ -22,7 +22,8 @@ The empty server still copies one of the two versions, since nothing tells which
 | An unbounded comparison at every receiver | It takes about 13 s for each GB, in which the leader's log can move past the checkpoint, again and again. |
 | Keeping every replaced store | It would double the disk use after each long outage. |
 
-**What remains.** A replica that is down or silent during the copy, and in no known conflict, is not compared. Of the stores that were too
+**What remains.** A replica that is down or silent during the copy, and in no known conflict, is not compared.
+`TestRepair_NewReplicaCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages` is expected to fail. Of the stores that were too
 large to compare locally, only the latest is kept, in `damaged/state`.
 
 **Cost.** A lagging replica with a wrong value is no longer corrected by a checkpoint, only by a scrub. A receiver that was not compared joins up
