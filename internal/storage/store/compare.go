@@ -43,6 +43,34 @@ func (store *Store) CompareContent(ctx context.Context, comparison *statemachine
 	return nil
 }
 
+// completeRange restores the keys of a replaced range that the peer which supplied it had lost, and another has. It
+// leaves any other difference to a scrub, and asks no peer again that has failed, which may have taken a timeout.
+func (s *salvager) completeRange(keys pebble.KeyRange) error {
+	peers, hasRestored := s.sources[1:], false
+	if len(peers) < 2 {
+		return nil
+	}
+	comparison := &statemachine.Comparison{Cursor: keys.Start, End: keys.End, BeforeRestore: func(int) error {
+		hasRestored = true
+		return nil
+	}}
+	for index, read := range peers {
+		comparison.Peers = append(comparison.Peers, func(request *pb.PageRequest) (page *pb.Page, _ error) {
+			if s.comparisonErrors[index] == nil {
+				page, s.comparisonErrors[index] = read(request)
+			}
+			return page, s.comparisonErrors[index]
+		})
+	}
+	for isMismatch := true; isMismatch; { // Damage is recorded where it is found.
+		_, isMismatch = errors.AsType[statemachine.MismatchError](s.store.CompareContent(s.ctx, comparison))
+	}
+	if !hasRestored {
+		return nil
+	}
+	return s.store.Flush()
+}
+
 type contentComparer struct {
 	*salvager
 	*statemachine.Comparison

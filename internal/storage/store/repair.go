@@ -134,7 +134,13 @@ func (s *salvager) replaceFiles(files []*liveFile) error {
 		}
 	}
 	for _, keys := range mergeRanges(tableRanges) {
-		tableSteps = append(tableSteps, func() error { return s.replaceRange(keys) })
+		tableSteps = append(tableSteps, func() error {
+			err := s.replaceRange(keys)
+			if err == nil {
+				err = s.completeRange(keys)
+			}
+			return err
+		})
 	}
 	var firstErr error
 	for _, step := range slices.Concat(tableSteps, blobSteps) {

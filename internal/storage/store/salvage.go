@@ -28,11 +28,15 @@ type salvager struct {
 	database *pebble.DB
 	// sources begins with the store itself.
 	sources []statemachine.PageReader
+	// comparisonErrors has the failure of each peer in completeRange, or nil.
+	comparisonErrors []error
 }
 
 func (store *Store) newSalvager(ctx context.Context, peers []statemachine.PageReader) *salvager {
 	sources := slices.Concat([]statemachine.PageReader{store.ReadPage}, peers)
-	return &salvager{ctx: ctx, store: store, database: store.database, sources: sources}
+	return &salvager{
+		ctx: ctx, store: store, database: store.database, sources: sources, comparisonErrors: make([]error, len(peers)),
+	}
 }
 
 // section is a range of keys that belong either to one run and prefix, or to no run.
