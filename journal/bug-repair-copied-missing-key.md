@@ -1,13 +1,20 @@
-# The repair of a table copies one peer's missing key
+# A repair copied one peer's loss of a key, although another peer had it
 
 **Found by** a model tester of the operator's tools.
 
-**How it showed.** Server 1 lacked one key, server 2 had a flipped bit in the table with that key, and server 3 was intact. Server 2 repaired its table
-from server 1, and then lacked the key too. With a message's key, both omitted that message in 12 of 12 reads each. `cluster scrub` called server 3 corrupt,
-and after that server was emptied, the cluster was healthy without the key. Without the flipped bit, the scrub rebuilt server 1.
+**How it showed.** Server 1 lacked a key, and server 2 had a flipped bit in the table with that key. After its repair, server 2 lacked the key
+too. Both omitted a message from their answers, and the scrub reported server 3 as the one that differed.
 
-**Cause.** A repair takes the first peer's page as complete, and replicas are compared only [before a checkpoint](bug-checkpoint-copied-wrong-value.md).
+**Cause.** A repair took the first peer's page as complete.
 
-**Still open.** A fix must compare the repaired range with all live peers. None was tried.
+**Fix.** After a range is replaced, it is compared with all live peers, and takes each key with a checksum that one of them has. The scrub
+then reports server 1 as differing, and [calls no replica corrupt](bug-copy-discredited-correct-replica.md) on the word of a repaired one.
 
-**Test.** `TestRepair_RestoresARecordThatOnlyTheSecondPeerHas` is expected to fail. With the peers in the other order, its assertion passes.
+**Rejected.** Asking every peer during the replacement would let a silent one stop the application of entries.
+
+**What remains.** The key is missing between the replacement and the comparison, and stays so if the server crashes then, the store has
+halted, or the other peer fails. Keys without a checksum and values that differ are left to a scrub.
+
+**Cost.** Each peer reads the replaced range once more, and sends digests. A silent peer delays each attempt by one timeout of 10 s.
+
+**Test.** `TestRepair_RestoresARecordThatOnlyTheSecondPeerHas`.

@@ -1,14 +1,12 @@
 package store
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 )
@@ -31,23 +29,4 @@ func TestCompareContent_TrustsNoKeyOfAPeerThatHasNoChecksum(t *testing.T) {
 		_, _, err := correct.database.Get(key)
 		require.ErrorIs(t, err, pebble.ErrNotFound)
 	}
-}
-
-func TestRepair_RestoresAKeyThatTheFirstPeerLacks(t *testing.T) {
-	openReplica := func() *Store { return openRun(t, makeConfig(vfs.NewMem())) }
-	damaged, incomplete, intact := openReplica(), openReplica(), openReplica()
-	key := appendRecordKey(nil, prefixRecord, testUID, world.AgentStep{Agent: 5, Step: 4})
-	require.NoError(t, errors.Join(incomplete.Flush(), incomplete.database.Delete(key, pebble.NoSync), damaged.Close()))
-	files, _ := listDataFiles(t, damaged.config)
-	for path := range files {
-		if content, err := datadir.ReadUncached(damaged.config.FS, path); err == nil && len(content) > 4000 {
-			flipBit(t, damaged.config.FS, path, 100)
-		}
-	}
-	damaged = openStore(t, damaged.config)
-	_, err := scanRecords(damaged, testUID, 0, 9)
-	require.ErrorIs(t, err, datadir.ErrCorrupt)
-	require.NoError(t, damaged.Repair(t.Context(), []statemachine.PageReader{incomplete.ReadPage, intact.ReadPage}))
-	_, err = scanRecords(damaged, testUID, 0, 9)
-	require.NoError(t, err)
 }

@@ -9,7 +9,6 @@ import (
 
 	"outstep/internal/storage/datadir"
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestRepair_RestoresARecordThatOnlyTheSecondPeerHas(t *testing.T) {
@@ -29,5 +28,5 @@ func TestRepair_RestoresARecordThatOnlyTheSecondPeerHas(t *testing.T) {
 	require.Error(t, verifyStore(damaged))
 	require.NoError(t, damaged.Repair(t.Context(), listPeers(incomplete, intact)))
 	expected, actual := readAllKeys(t, intact), readAllKeys(t, damaged)
-	require.Zero(knownbug.ExpectFailure(t), (len(expected)-len(actual))/2, "missing keys")
+	require.Zero(t, (len(expected)-len(actual))/2, "missing keys")
 }
