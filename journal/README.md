@@ -199,6 +199,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A key in the path or host of a model URL is stored](bug-key-in-url-path.md)
 - [A keyed edit that repeated its id was refused](bug-keyed-edit-with-an-id-was-refused.md)
 - [A killed Slurm job loses the steps since its last backup](bug-killed-slurm-job-loses-steps.md)
+- [Five replicas elect no leader if the only one with links to a majority lags](bug-lagging-center-elects-no-leader.md)
 - [A lagging replica served a fork without most of its carried messages](bug-lagging-replica-omits-carried-messages.md)
 - [A hung large file operation is noticed late](bug-large-hung-operation-noticed-late.md)
 - [A full inbox never reached a worker on a slow link](bug-large-inbox-never-arrived.md)
@@ -268,7 +269,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A relay that knew no leader held its workers' records forever](bug-relay-without-leader.md)
 - [Commands, workers and servers of different releases ignored each other's new fields](bug-releases-ignore-new-fields.md)
 - [Removed servers that booted again served an old history](bug-removed-servers-served-an-old-history.md)
-- [The repair of a table copies one peer's missing key](bug-repair-copied-missing-key.md)
+- [A repair copied one peer's loss of a key, although another peer had it](bug-repair-copied-missing-key.md)
 - [A replica that was repaired from a wrong peer helped to outvote the correct one](bug-repair-outvotes-correct-replica.md)
 - [A replaced server was ready before its replicas were rebuilt](bug-replaced-server-was-ready-early.md)
 - [verify --rerun reported a correct record as different after a model change](bug-rerun-before-model-change.md)
