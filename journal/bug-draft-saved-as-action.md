@@ -35,3 +35,7 @@ language also refuses the second, and the guide promises that whole sentences ar
 `TestSentenceThatAnnouncesADraftInAnotherLanguageIsRecognized` is expected to fail.
 A harmless label with an unlisted word cannot be told from that of a draft either, so `TestAnUnusualHarmlessLabelIsAccepted` is too.
 A run keeps its revision, so `TestDraftLabelInAnotherLanguageIsRecognizedInRevision2` is expected to fail too.
+
+**A known label hid an unknown one.** A model tester of that rule got `Draft:` above `Next action:` saved, since only the last line was read,
+and `A)` for the agent `a0000`. A heading directly above a known label must now be known too, and a lone letter or number must be the whole
+id (`TestReply_AcceptedLabelHidesNoEarlierOne`).

@@ -12,6 +12,8 @@ var (
 	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।|]*\z`)
 	// wordlessLinesPattern matches the last lines if they have no letter, such as a rule or the marker of a list item.
 	wordlessLinesPattern = regexp.MustCompile(`\n\PL*\z`)
+	// headingPattern matches a last line that ends with a colon or is a Markdown heading.
+	headingPattern = regexp.MustCompile(`(?m)(?:[:：][*_\s]*|^#.*)\z`)
 	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.
 	innerPeriodPattern = regexp.MustCompile(`\b(?:Mrs?|Ms|Dr|Prof|St)\.|\.( *[\p{Ll}\d])`)
 	// labelWordPattern matches a number, a word, or about as much of a script that has no spaces.
@@ -40,7 +42,8 @@ func splitLabelWords(text string) []string {
 }
 
 // endsWithUnknownLabel reports whether text ends with a few words that form no sentence, and that name neither the
-// answer nor the agent. Labels of drafts cannot be listed for every language, so only those of answers are.
+// answer nor the agent. Labels of drafts cannot be listed for every language, so only those of answers are. A known
+// label counts only if any heading directly above it is known too.
 func endsWithUnknownLabel(text, agentID string) bool {
 	const maxLabelWords = 3
 	text = strings.TrimSpace(wordlessLinesPattern.ReplaceAllString(text, ""))
@@ -58,7 +61,8 @@ func endsWithUnknownLabel(text, agentID string) bool {
 			return true
 		}
 	}
-	return false
+	above := wordlessLinesPattern.ReplaceAllString(text[:max(strings.LastIndexByte(text, '\n'), 0)], "")
+	return len(words) > 0 && headingPattern.MatchString(above) && endsWithUnknownLabel(above, agentID)
 }
 
 func isNumber(word string) bool { return strings.ContainsFunc(word, unicode.IsNumber) }
@@ -67,7 +71,7 @@ func isNumber(word string) bool { return strings.ContainsFunc(word, unicode.IsNu
 // Any other enumerates candidates or names another agent.
 func isOwnNumber(number string, earlierWords, idWords []string) bool {
 	if len(earlierWords) == 0 {
-		return slices.Contains(idWords, number)
+		return slices.Equal(idWords, []string{number})
 	}
 	previous := earlierWords[len(earlierWords)-1]
 	return previous == "step" || previous == "turn" ||

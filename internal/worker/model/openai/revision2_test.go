@@ -147,6 +147,18 @@ func TestReply_LabelIsFoundAcrossMarkdownPunctuation(t *testing.T) {
 	}
 }
 
+func TestReply_AcceptedLabelHidesNoEarlierOne(t *testing.T) {
+	for before, isAccepted := range map[string]bool{
+		"Draft:\nStep 1: ": false, "**Entwurf:**\n- Next action: ": false, "## Draft\nAnswer:\nAction: ": false,
+		"下書き：\n行動：": false, "Some things that I could do\nA) ": false,
+		"Final answer:\nAction: ": true, "Thought: bread\nAction: ": true, "Hungry\nAction: ": true,
+		"Draft: wait.\nAction: ": true, "Here is what I will do:\nAction: ": true,
+	} {
+		_, err := parseReply(before+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3, agentID: "a0000"})
+		assert.Equal(t, isAccepted, err == nil, "%q: %v", before, err)
+	}
+}
+
 func TestReply_LabelOfACandidateOrOfAnotherAgentIsRefused(t *testing.T) {
 	for label, isAccepted := range map[string]bool{
 		"Choice A:": false, "Solution 1:": false, "Action I:": false, "回答１：": false, "The format is:": false,
