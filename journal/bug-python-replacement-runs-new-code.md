@@ -24,3 +24,6 @@ since it would come after the first answers. The case `load_directly` in `test_s
 
 **Tests.** `test_child_is_not_replaced_after_a_change_of_a_module_that_a_step_imports`,
 `test_child_is_not_replaced_after_a_change_that_keeps_the_time_and_size` and `test_replacement_exits_if_a_module_changes_during_its_startup`, and `test_sources.py`.
+
+**The hook recursed.** A model tester of that change saw a service die with `RecursionError` beside a finder that asks all other finders.
+The hook now ignores a search that its own thread has begun (`test_service_starts_beside_a_finder_that_asks_all_other_finders`).

@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import sys
+import threading
 import time
 import zipimport
 from collections.abc import Sequence
@@ -52,6 +53,8 @@ class SourceLog:
         self._versions: dict[str, tuple[str, float, int]] = {}
         self._module_count = 0
         self._claimed_paths: set[str] = set()
+        # Each search in progress, as a thread id and a module name.
+        self._searches: set[tuple[int, str]] = set()
 
     def record_modules(self) -> None:
         if self._module_count == len(sys.modules):
@@ -79,10 +82,20 @@ class SourceLog:
         """In sys.meta_path, claim what a later finder finds. A reload has `target`."""
         if target is not None or self not in sys.meta_path:  # a tool may have wrapped this finder
             return None
+        search = threading.get_ident(), name
+        if search in self._searches:  # a later finder asks all others
+            return None
+        self._searches.add(search)
+        try:
+            return self._ask_later_finders(name, path)
+        finally:
+            self._searches.remove(search)
+
+    def _ask_later_finders(self, name: str, path: Sequence[str] | None) -> ModuleSpec | None:
         for finder in sys.meta_path[sys.meta_path.index(self) + 1 :]:
             if not hasattr(finder, "find_spec"):
                 break
-            if (spec := finder.find_spec(name, path, target)) is not None:
+            if (spec := finder.find_spec(name, path, None)) is not None:
                 if spec.has_location and spec.origin is not None:
                     self._claim_content(spec.origin)
                 return spec  # so that no finder is asked twice

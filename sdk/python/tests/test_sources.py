@@ -135,3 +135,21 @@ def test_step_does_not_load_another_version_from_outside_the_path_directories(
         response = service.call_step()
     assert response is None, "served two versions"
     wait_until(lambda: ".py' has changed" in service.read_log())
+
+
+def test_service_starts_beside_a_finder_that_asks_all_other_finders(
+    start_service: StartService,
+) -> None:
+    source = """
+    class DelegatingFinder:
+        def find_spec(self, name, path, target=None):
+            finders = (finder for finder in sys.meta_path if finder is not self)
+            return next(filter(None, (finder.find_spec(name, path) for finder in finders)), None)
+
+    sys.meta_path.insert(0, DelegatingFinder())
+
+    def step(request):
+        return {"output": __import__("colorsys").__name__}
+    """
+    service = start_service(source, "--processes=2")
+    assert json.loads(service.call_step()[1]) == {"output": "colorsys"}
