@@ -21,3 +21,7 @@ before each grant. `TestTheSlurmScriptKeepsABudgetThatWasChangedDuringTheJob` co
 **Remaining.** The script cannot see a change to exactly the amount that it has granted, or one between that last look and the grant. Both need the
 coordinator to store the grant apart from the budget, which was not attempted.
 `TestTheSlurmScriptKeepsABudgetThatWasLoweredToItsGrant` is expected to fail.
+
+**A removed budget returned** if another remained, as a model tester of that change found, because `--set` merges with the scenario. A grant
+now sets each removed budget to `null` (`TestTheSlurmScriptKeepsTheRemovalOfOneOfTwoBudgets`). A `null` for all of `model.budget` would
+also drop, without a refusal, one that an earlier job's operator added.

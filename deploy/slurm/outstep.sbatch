@@ -34,6 +34,7 @@ is_existing=false
 [[ ! -e $backup_file && ! -e $cluster_file ]] || is_existing=true
 summary=$(outstep submit "$scenario" --run-id "$run_id" --check "--existing=$is_existing")
 budgets=$(read_amounts budget <<<"$summary")
+scenario_budgets=$budgets
 origin=$(read_field origin <<<"$summary")
 if [[ -n $origin && ! -e $origin.backup ]] && ! $is_existing; then
 	echo "$scenario forks the run $origin, so $PWD needs its backup, $origin.backup" >&2
@@ -253,7 +254,10 @@ record_spending() {
 
 # submit_run replaces the scenario's budgets with the given amounts. Further arguments are flags.
 submit_run() {
-	local members=${1//$'\t'/: }
+	local members
+	# --set merges with the scenario, so each budget that an operator has removed needs a null.
+	members=$(awk -F '\t' 'NF && !seen_counts[$1]++ { print $1 ": " (is_removed ? "null" : $2) }' \
+		<(echo "$1") is_removed=1 <(echo "$scenario_budgets"))
 	run_command submit "$scenario" --run-id "$run_id" "${@:2}" ${members:+--set "model.budget={${members//$'\n'/, }}"}
 }
 

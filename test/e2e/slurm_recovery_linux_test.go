@@ -203,6 +203,20 @@ func TestTheSlurmScriptKeepsABudgetThatWasChangedDuringTheJob(t *testing.T) {
 	}
 }
 
+func TestTheSlurmScriptKeepsTheRemovalOfOneOfTwoBudgets(t *testing.T) {
+	site := newSlurmSite(t)
+	site.variables = []string{"BUDGET_PARTS=2"}
+	model, release := startHoldingModel(t, 1)
+	scenarioPath := editScenario(t, model.writeScenario(t, 1, buildAgentLines(1)...),
+		"kind: http", "kind: http\n  budget: {calls: 200000, tokens: 4000}")
+	job := site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 1)
+	site.runInJob("submit " + scenarioPath + " --run-id town --set model.budget.tokens=null")
+	close(release)
+	job.requireExit(0)
+	require.Equal(t, map[string]float64{"calls": 200000}, site.readBackupModel().GetBudget())
+}
+
 func TestTheSlurmScriptKeepsABudgetThatWasLoweredToItsGrant(t *testing.T) {
 	site := newSlurmSite(t)
 	site.variables = []string{"BUDGET_PARTS=2"}
