@@ -47,3 +47,8 @@ damage again only if the log was saved meanwhile. It passed 180 of 180 runs unde
 **A salvage that did not happen.** The planted bug `salvage_without_index` escaped in 2 of 15 runs. Once, the damage halted the store, so a
 checkpoint replaced it and no salvage ran. Once, the replicas' conflict appeared after the scrub, and the case only timed out. The case now
 damages the index again after each checkpoint, and refuses a conflict in the cluster's status too. It then caught the bug in 36 of 36 runs.
+
+**Idle sessions did not move.** `TestRelaysWithTLSCarryTheLargestRecordsAtTheFileLimit` timed out again, with 89 of 90 sessions on the
+coordinator's server. An idle session gets only its first message, and all had got theirs before the busy coordinator counted them. A delay
+of 1.5 s in its loop reproduces that. Users lose nothing, since a worker's first task asks it to move. The test now starts six workers
+before the others, and passes with that delay. Its assertions are unchanged.

@@ -41,18 +41,30 @@ func TestRelaysWithTLSCarryTheLargestRecordsAtTheFileLimit(t *testing.T) {
 	}
 	ctx, drain := context.WithCancel(t.Context())
 	var workers sync.WaitGroup
-	for range workerCount {
-		workers.Go(func() {
-			assert.NoError(t, worker.Run(ctx, worker.Config{Servers: addresses, SlotCount: 1, Security: security}))
-		})
-	}
-	// The coordinator's server begins with every session, and keeps about 4 of them at random.
-	waitUntil(t, "all workers have a session, and two servers have 20 each", func() bool {
-		var counts []int
-		for _, address := range addresses {
-			counts = append(counts, fetchSessionCount(t, address, security))
+	startWorkers := func(count int) {
+		for range count {
+			workers.Go(func() {
+				assert.NoError(t, worker.Run(ctx, worker.Config{Servers: addresses, SlotCount: 1, Security: security}))
+			})
 		}
-		slices.Sort(counts)
+	}
+	fetchSortedGauges := func(name string) (values []int) {
+		for _, address := range addresses {
+			values = append(values, fetchGauge(t, address, security, name))
+		}
+		slices.Sort(values)
+		return values
+	}
+	// An idle session gets only its first message, which asks for relays only if the coordinator knows of other workers.
+	const firstWorkerCount = 6
+	startWorkers(firstWorkerCount)
+	waitUntil(t, "the coordinator has the first workers", func() bool {
+		return fetchSortedGauges("outstep_coordinator_workers")[2] == firstWorkerCount
+	})
+	startWorkers(workerCount - firstWorkerCount)
+	// The coordinator's server begins with every session, and keeps about 4 of the later ones at random.
+	waitUntil(t, "all workers have a session, and two servers have 20 each", func() bool {
+		counts := fetchSortedGauges("outstep_worker_sessions")
 		return counts[1] >= 20 && counts[0]+counts[1]+counts[2] >= workerCount
 	})
 
@@ -90,12 +102,12 @@ func TestRelaysWithTLSCarryTheLargestRecordsAtTheFileLimit(t *testing.T) {
 	workers.Wait()
 }
 
-func fetchSessionCount(t *testing.T, address string, security transport.Security) int {
+func fetchGauge(t *testing.T, address string, security transport.Security, name string) int {
 	tlsConfig, err := security.GetClientTLS(address)
 	require.NoError(t, err)
 	_, metrics := fetchURL(t, &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true},
 		"https://"+address+"/metrics", http.Header{"Authorization": {security.GetAuthorization()}})
-	match := regexp.MustCompile(`(?m)^outstep_worker_sessions (\d+)$`).FindStringSubmatch(metrics)
+	match := regexp.MustCompile(`(?m)^` + name + ` (\d+)$`).FindStringSubmatch(metrics)
 	require.NotNil(t, match, "%.200s", metrics)
 	return parseJSON[int](t, match[1])
 }
