@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 
@@ -11,6 +12,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
+	"outstep/internal/server/query"
 	"outstep/internal/world"
 )
 
@@ -50,6 +52,17 @@ func (handler *handler) serveInbox(writer http.ResponseWriter, request *http.Req
 		return encodeJSON(output, inbox)
 	}
 	return writeWithinBudget(writer, request, handler.lookups, 2*messagePageBytes, 0, jsonContentType, writeInbox)
+}
+
+// repeatIfIDChanges serves a request without a body once more if its history id was outdated. A handler returns an
+// error only if it has sent nothing.
+func repeatIfIDChanges(serve serveFunc) serveFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		if err := serve(writer, request); !errors.Is(err, query.ErrHistoryIDChanged) {
+			return err
+		}
+		return serve(writer, request)
+	}
 }
 
 func (handler *handler) serveUndeliveredMessages(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -15,7 +16,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
+	"outstep/internal/server/query"
 	"outstep/internal/world"
 	"outstep/test/fixtures/fakeshards"
 )
@@ -110,4 +113,48 @@ func TestTheHistoryHeaderChangesWithTheGenerationThatSavedTheLastStep(t *testing
 	}
 	require.Equal(t, commonHeader, getHeader(fakeshards.BranchStep))
 	require.NotEqual(t, branchHeader, getHeader(fakeshards.BranchStep+1))
+}
+
+// newElectingHandler serves a run whose shard 1 is reopened at step 5 after each of the first electionCount history
+// ids.
+func newElectingHandler(electionCount int64) http.Handler {
+	node := &electingNode{Node: &fakeshards.Node{State: &fakeshards.State{}}, electionCount: electionCount}
+	node.State.SubmitRun(7, 3)
+	node.State.SetClocks(5)
+	cluster := query.New(query.Config{NodeID: 1, GetRouting: fakeshards.NewRouting(0, 1)})
+	cluster.SetLocalService(node)
+	return NewHandler(Config{Cluster: cluster, GetIdentity: getTestIdentity})
+}
+
+type electingNode struct {
+	*fakeshards.Node
+	electionCount int64
+	readCount     atomic.Int64
+}
+
+func (node *electingNode) GetProgress(ctx context.Context, request *pb.GetProgressRequest) (*pb.Progress, error) {
+	progress, err := node.Node.GetProgress(ctx, request)
+	if !request.GetAllowStale() {
+		number := min(node.readCount.Add(1)-1, node.electionCount)
+		progress.Lineage.Generations[0].Reopenings = []*pb.Reopening{
+			{Shard: 1, Number: uint64(number), FirstUnsavedStep: 5},
+		}
+	}
+	return progress, err
+}
+
+func TestUndeliveredMessagesAreServedAcrossAnElection(t *testing.T) {
+	fetchMessages := func(handler http.Handler) *httptest.ResponseRecorder {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, newGetRequest(runPath+"/undelivered/5"))
+		return response
+	}
+	handler := newElectingHandler(1)
+	first, second := fetchMessages(handler), fetchMessages(handler)
+	require.Equal(t, http.StatusOK, first.Code, first.Body)
+	require.Equal(t, second.Header().Get(api.HistoryHeader), first.Header().Get(api.HistoryHeader))
+
+	refused := fetchMessages(newElectingHandler(100))
+	require.Equal(t, http.StatusServiceUnavailable, refused.Code)
+	require.Contains(t, refused.Body.String(), "election")
 }

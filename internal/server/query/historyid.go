@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
@@ -19,6 +22,10 @@ const (
 	maxListingWait      = 2 * time.Second
 	listingPollInterval = 20 * time.Millisecond
 )
+
+// ErrHistoryIDChanged implies no rollback: the step that a shard first saves after an election gets a new id too.
+var ErrHistoryIDChanged = status.Error(codes.Unavailable,
+	"the run's history id changed during the read, after an election or a rollback; repeat the request")
 
 // HistoryID identifies the records of a run up to a step.
 type HistoryID struct {
@@ -99,7 +106,7 @@ func (cluster *Cluster) compareLatestHistoryID(
 			return err
 		}
 		if !api.IsSameHistory(id.Header, latest.Header) {
-			return errScanRewound
+			return ErrHistoryIDChanged
 		}
 		_, lacksReopening := latest.compareOpenings(openings)
 		if !lacksReopening || !run.IsActive() || time.Now().After(deadline) {

@@ -33,5 +33,5 @@ func TestAScanNoticesAReopeningThatShardZeroNeverLists(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
 		_, err = f.scanReopenedShard(t, time.Hour, testClock)
 	})
-	require.ErrorIs(knownbug.ExpectFailure(t), err, errScanRewound)
+	require.ErrorIs(knownbug.ExpectFailure(t), err, ErrHistoryIDChanged)
 }

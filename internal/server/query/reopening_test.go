@@ -71,8 +71,8 @@ func (f *fixture) scanReopenedShard(
 func TestAScanSendsNoRecordUnderTheIDFromBeforeAReopening(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
 		outdatedID, err := f.scanReopenedShard(t, time.Second, testClock)
-		require.ErrorIs(t, err, errScanRewound)
-		require.ErrorIs(t, f.ConfirmHistoryID(t.Context(), f.run, outdatedID), errScanRewound)
+		require.ErrorIs(t, err, ErrHistoryIDChanged)
+		require.ErrorIs(t, f.ConfirmHistoryID(t.Context(), f.run, outdatedID), ErrHistoryIDChanged)
 
 		startTime := time.Now()
 		id, err := f.scanReopenedShard(t, 0, testClock)
