@@ -20,11 +20,15 @@ Staging entries now have the original's UID, and one without it is kept if anoth
 under which `outstep delete` frees kept records. That also costs one command after an earlier release's restore that really was interrupted.
 `TestAnEarlierReleasesRestoreIsKeptUntilItIsDeleted` shows both.
 
-**Still open.** If the catalog is older than the whole upload, nothing lists the other shards' records, and no command frees them.
+**A catalog older than the whole upload** had no entry, so nothing named the other shards' records, and `outstep delete kept-UID` exited with 0
+without freeing them. Now the leader of each other shard logs that command for a run that shard 0 denies. Shard 0 creates a run first and drops it
+last, so only a rollback explains that, of shard 0 or of the other shard to before a deletion. A deletion whose UID the catalog lacks in every state drops the run from the other shards. Nothing is dropped
+without that command, since the newer directories may return. It costs each such leader one listing of the runs after an election.
 
 **Tests.** `TestAStagingRunIsDroppedOnlyIfNoShardHasOpenedIt` and `TestEveryShardHasAGenerationOfARestoredRunThatHasEnded`.
 
 **The simulation** required every staging entry to disappear, which is the deletion that this fix prevents, and 2 of about 3,000 new seeds
 failed on that. It now lets an entry remain only if its own history shows that another shard has opened the run.
 
-`TestRunCanBeDeletedAfterShardZeroRollsBackToBeforeItsCreation` is expected to fail.
+`TestRunCanBeDeletedAfterShardZeroRollsBackToBeforeItsCreation` covers the older catalog. It once deleted by name, which no shard but 0 stores. It now uses
+the logged id, and shows that the records are gone and that another run is unaffected.

@@ -165,6 +165,7 @@ func runNode(ctx context.Context, config Config) error {
 		stopNode(nil)
 	}()
 	go scrubber.Run(nodeCtx)
+	go logUnlistedRuns(nodeCtx, host, cluster)
 
 	slog.Info("server started", "id", config.NodeID, "address", config.Listen, "shards", config.ShardCount)
 	err = host.Run(nodeCtx)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net/http"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -75,13 +77,29 @@ func TestRunCanBeDeletedAfterShardZeroRollsBackToBeforeItsCreation(t *testing.T)
 	c := startServers(t, cluster.Config{ServerCount: 6, ShardCount: 2})
 	c.restartServers((*cluster.Process).BackUpDisk)
 	c.submitRun("town", buildScenario(buildAgents(8, nil), 1, object{"kind": "http", "url": cluster.ModelURL}))
-	c.restartServers(func(server *cluster.Process) {
+	uid := decodeJSON[object](t, c.waitForBody(c.Servers[0], "/v1/runs/town"))["uid"].(string)
+	swapShardZero := func(server *cluster.Process) {
 		if server.HasReplica(0) {
 			server.SwapDisk()
 		}
-	})
-	result := c.tryCommand("delete", "town", "--yes")
-	require.Zero(knownbug.ExpectFailure(t), result.exitCode, result.stderr)
+	}
+	c.restartServers(swapShardZero)
+	c.submitRun("village", buildScenario(buildAgents(8, nil), 1, object{"kind": "http", "url": cluster.ModelURL}))
+	villageSnapshot := c.waitForBody(c.Servers[0], "/v1/runs/village/snapshots/0")
+	listCommands := func() (commands []string) {
+		for _, server := range c.Servers {
+			commands = append(commands, regexp.MustCompile(`delete kept-\w+`).FindAllString(server.ReadLog(), -1)...)
+		}
+		return slices.Compact(commands)
+	}
+	c.WaitUntil("a log names the unlisted run", func() bool { return len(listCommands()) > 0 })
+	c.runCommand("delete", "kept-"+uid, "--yes")
+	require.Equal(t, []string{"delete kept-" + uid}, listCommands())
+	require.Equal(t, villageSnapshot, c.waitForBody(c.Servers[0], "/v1/runs/village/snapshots/0"))
+
+	c.restartServers(swapShardZero)
+	require.Equal(t, http.StatusConflict, pollStatusCode(c.Servers[0], "/v1/runs/town/snapshots/0"),
+		"shard 1 still has the run")
 }
 
 func startServersWithFaultyDisks(t *testing.T) *testCluster {

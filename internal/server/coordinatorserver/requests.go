@@ -84,6 +84,11 @@ func (service *Service) ControlRun(ctx context.Context, request *pb.ControlRunRe
 	if err != nil {
 		return nil, err
 	}
+	if request.GetAction() == pb.RunAction_RUN_ACTION_DELETE {
+		if err := service.dropUnlistedRun(ctx, world.RunUID(request.GetRunUid())); err != nil {
+			return nil, err
+		}
+	}
 	_, err = driver.sendRequest(ctx, func(id coordinator.RequestID) coordinator.Event {
 		uid, condition := world.RunUID(request.GetRunUid()), request.GetCondition()
 		if setsPauseStep {

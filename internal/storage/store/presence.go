@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/world"
 )
 
 // MayHaveRuns returns false only if the store is readable and has no run, not even a staged one.
@@ -19,6 +21,17 @@ func (store *Store) MayHaveRuns() bool {
 		})
 	})
 	return hasRun || err != nil
+}
+
+// ListRunUIDs returns the runs that this shard has created and not dropped.
+func (store *Store) ListRunUIDs() (uids []world.RunUID, err error) {
+	err = store.useDatabase(func(database *pebble.DB) error {
+		return iterateRange(database, makePrefixRange(prefixRun), func(iterator *pebble.Iterator) error {
+			uids = append(uids, decodeTrailingUID(iterator.Key()))
+			return nil
+		})
+	})
+	return uids, err
 }
 
 // HasUsedCatalog reports whether the catalog has or has ever had an entry.
