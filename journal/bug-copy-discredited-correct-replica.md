@@ -26,6 +26,8 @@ The empty server still copies one of the two versions, since nothing tells which
 `TestRepair_NewReplicaCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages` is expected to fail. Of the stores that were too
 large to compare locally, only the latest is kept, in `damaged/state`.
 
+The local comparison at first [kept a replica from catching up](bug-comparison-prevented-catching-up.md).
+
 **Cost.** A lagging replica with a wrong value is no longer corrected by a checkpoint, only by a scrub. A receiver that was not compared joins up
 to 5 s later, and may keep a second store on its disk. The manifest has two more fields, and the scrub's state one.
 

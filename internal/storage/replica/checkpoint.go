@@ -61,7 +61,7 @@ func (g *Group[M]) obtainCheckpoint(ctx context.Context, fetch consensus.Fetch) 
 		(fetched.isHalted() || len(transfer.ListDamagedNames(manifest)) == 0) {
 		return nil, errors.Join(damage, g.machines.destroy(fetched))
 	}
-	if err := g.retainOwnContent(ctx, fetched, manifest); err != nil {
+	if err := g.retainOwnContent(ctx, fetched, fetch.Source, manifest); err != nil {
 		return nil, errors.Join(err, g.machines.destroy(fetched))
 	}
 	g.machines.fetched.Store(fetched)

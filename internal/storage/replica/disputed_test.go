@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -67,4 +68,51 @@ func TestHost_KeepsTheFilesOfADisputedReplicaThatHasMoved(t *testing.T) {
 			require.Equal(t, node.isDisputed, strings.Contains(strings.Join(names, " "), "superseded-shard-0"))
 		}
 	})
+}
+
+func TestRepair_CopyThatNeverServedIsNotComparedWithItsSource(t *testing.T) {
+	t.Parallel()
+	c := stopWithLaggingNode(t)
+	c.start(1, 2, 3)
+	c.waitUntilReady(2, 3)
+	host, sender := c.hosts[2], c.hosts[1].GetGroup(0)
+	require.Zero(t, host.GetGroup(0).machines.current.Load().sourceID.Load(), "node 2 serves its copy")
+
+	receiver, stateNumber := newGroup(host, 0), uint64(100)
+	receiver.machines = &machineSet[*store.Store]{host: host}
+	openCopy := func() (*machine[*store.Store], *pb.CheckpointManifest) {
+		stateNumber++
+		directory := host.directory.GetStatePath(0, stateNumber)
+		manifest, err := sender.createCheckpoint(sender.machines.current.Load(), directory)
+		require.NoError(t, err)
+		copied, err := receiver.machines.open(stateNumber)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, copied.state.Close()) })
+		return copied, manifest
+	}
+	original, _ := openCopy()
+	receiver.machines.current.Store(original)
+	fetchCopy := func(ctx context.Context, sourceID uint64) (isReplacedKept bool, err error) {
+		fetched, manifest := openCopy()
+		if err = receiver.retainOwnContent(ctx, fetched, sourceID, manifest); err == nil {
+			receiver.machines.current.Store(fetched)
+		}
+		return fetched.isUncompared, err
+	}
+	// Any comparison times out under expiredCtx, and fails under canceledCtx.
+	expiredCtx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	canceledCtx, cancel := context.WithCancel(t.Context())
+	cancel()
+
+	isReplacedKept, err := fetchCopy(expiredCtx, 1)
+	require.NoError(t, err)
+	require.True(t, isReplacedKept, "the original is deleted")
+	_, err = fetchCopy(canceledCtx, 1)
+	require.NoError(t, err, "a copy of node 1 is compared with node 1")
+	_, err = fetchCopy(canceledCtx, 3)
+	require.ErrorIs(t, err, context.Canceled, "a copy of node 1 is not compared with node 3")
+	isReplacedKept, err = fetchCopy(expiredCtx, 3)
+	require.NoError(t, err)
+	require.False(t, isReplacedKept, "a copy replaces the kept original")
 }

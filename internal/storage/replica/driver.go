@@ -129,6 +129,9 @@ func (g *Group[M]) publishStatus(status consensus.Status) {
 		if status.Term != previous.Term || status.IsLeading != previous.IsLeading {
 			view.leadershipChanged = make(chan struct{})
 		}
+		if status.IsServing {
+			g.machines.current.Load().sourceID.Store(0)
+		}
 		g.view.Store(view)
 		close(previous.replaced)
 		if view.leadershipChanged != previous.leadershipChanged {

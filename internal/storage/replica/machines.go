@@ -23,6 +23,9 @@ type machine[M statemachine.StateMachine] struct {
 	isDisputed bool
 	// isUncompared is set if a fetched state machine was not compared completely with the one that it replaces.
 	isUncompared bool
+	// sourceID is the node of which the state machine is a plain copy. It is 0 once the replica has served it, or it
+	// has taken content from elsewhere.
+	sourceID atomic.Uint64
 	// isRepaired is set if the state machine has halted, and its files are intact again.
 	isRepaired atomic.Bool
 	// repairID is the content of the file repairIDName, or nil without that file.
@@ -36,6 +39,7 @@ const repairIDName = "REPAIRED"
 
 // renewRepairID must precede the use of a peer's content, which may be wrong under valid checksums.
 func (m *machine[M]) renewRepairID(fileSystem vfs.FS) error {
+	m.sourceID.Store(0)
 	repairID := []byte(rand.Text())
 	m.repairID.Store(&repairID)
 	path := fileSystem.PathJoin(m.directory, repairIDName)
