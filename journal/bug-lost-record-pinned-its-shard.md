@@ -23,6 +23,15 @@ as unrepairable, and each replaced disk copied the leader's. That was worse than
 If a whole table is lost and a lagging replica has a part of it, that part remains only in `damaged/`. Pebble cannot excise a
 part of a table that it cannot read. `TestRepair_LostTableIsRefilledAsFarAsALaggingReplicaHasIt` shows it.
 
+| Attempt at the lost table | Result |
+| --- | --- |
+| Excise only the keys below the first lost one, and ingest their replacements | The excision opens the table to bound its remainder, and fails. |
+| Write those keys over a range deletion, in a newer table | All 1,750 keys were written, and every read of them still failed. An iterator opens each table that overlaps its bounds, even under a range deletion. |
+| Excise the whole table, and mark the lost keys (on paper) | Each reader would have to check the marks. One that did not would take a lost record or message for an absent one. |
+
+Not tried: writing a file under the table's name that has the recovered keys and then an invalid block. It would have to match the sequence numbers
+and size in the manifest, and any block that Pebble has cached.
+
 **Cost.** The readable values of a damaged blob file are on the disk twice.
 
 **Test.** `TestRepair_DamagedCheckpointLosesNoRecordOfTheReplicaThatItReplaces`.
