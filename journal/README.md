@@ -137,6 +137,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [Many cheap calls admitted a full window of expensive ones](bug-cheap-calls-admitted-expensive-ones.md)
 - [New replicas copied a wrong value before a scrub had found it](bug-checkpoint-copied-wrong-value.md)
 - [A checkpoint from before a founding blocked the repair of a replica](bug-checkpoint-outlived-a-founding.md)
+- [After one pause, a lagging replica fetched checkpoints for as long as the load lasted](bug-comparison-prevented-catching-up.md)
 - [A repeated, delayed or abandoned control request overrode a later one](bug-control-requests-had-no-order.md)
 - [A copy of a wrong value discredited or replaced the only correct replica](bug-copy-discredited-correct-replica.md)
 - [A second corruption that a restart found raised no alert](bug-corruption-at-restart-raised-no-alert.md)
@@ -160,6 +161,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [Echoed credentials reached records, the status and backups](bug-echoed-credentials.md)
 - [An echoed key that followed ';' in a URL was saved](bug-echoed-key-after-semicolon.md)
 - [An edit of counters without an id added an agent](bug-edit-without-id-added-an-agent.md)
+- [A read during an election got a 503 that claimed repeated steps](bug-election-reported-as-repeated-steps.md)
 - [Emptied founders created a second cluster that denied saved records](bug-emptied-founders-denied-saved-records.md)
 - [An emptied server counted as a voter, so the status was healthy without redundancy](bug-emptied-server-counted-as-a-voter.md)
 - [An empty replica ended another one's check for a rollback](bug-empty-peer-ended-the-rollback-check.md)
