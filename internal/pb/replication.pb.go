@@ -154,8 +154,10 @@ type ReplicaMessage struct {
 	// The sender's durable ReplicaState.sequence.
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Exactly one is set.
-	Raft          *RaftMessage   `protobuf:"bytes,6,opt,name=raft,proto3" json:"raft,omitempty"`
-	Status        *ReplicaStatus `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
+	Raft   *RaftMessage   `protobuf:"bytes,6,opt,name=raft,proto3" json:"raft,omitempty"`
+	Status *ReplicaStatus `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
+	// A message on its way to or from a relay. Of the outer message's other fields, only from and to are set.
+	Relayed       *ReplicaMessage `protobuf:"bytes,10,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *ReplicaMessage) GetRaft() *RaftMessage {
 func (x *ReplicaMessage) GetStatus() *ReplicaStatus {
 	if x != nil {
 		return x.Status
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetRelayed() *ReplicaMessage {
+	if x != nil {
+		return x.Relayed
 	}
 	return nil
 }
@@ -616,6 +625,8 @@ type ReplicaStatus struct {
 	IsDraining bool `protobuf:"varint,17,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The sender would act on a handover.
 	MayCampaign bool `protobuf:"varint,25,opt,name=may_campaign,json=mayCampaign,proto3" json:"may_campaign,omitempty"`
+	// The sender asks peers that have no leader for copies of their messages, which it relays to their recipients.
+	IsRelay bool `protobuf:"varint,26,opt,name=is_relay,json=isRelay,proto3" json:"is_relay,omitempty"`
 	// As in ServerReport.
 	IsDiskHung bool `protobuf:"varint,30,opt,name=is_disk_hung,json=isDiskHung,proto3" json:"is_disk_hung,omitempty"`
 	// The sender has stopped Raft until its disk responds again.
@@ -829,6 +840,13 @@ func (x *ReplicaStatus) GetIsDraining() bool {
 func (x *ReplicaStatus) GetMayCampaign() bool {
 	if x != nil {
 		return x.MayCampaign
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsRelay() bool {
+	if x != nil {
+		return x.IsRelay
 	}
 	return false
 }
@@ -1586,7 +1604,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x0eDeliverRequest\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.outstep.v1.StreamHeaderR\x06header\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.outstep.v1.ReplicaMessageR\bmessages\x12.\n" +
-	"\x06report\x18\x03 \x01(\v2\x16.outstep.v1.NodeReportR\x06report\"\xa6\x02\n" +
+	"\x06report\x18\x03 \x01(\v2\x16.outstep.v1.NodeReportR\x06report\"\xdc\x02\n" +
 	"\x0eReplicaMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12 \n" +
@@ -1598,7 +1616,9 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\ato_boot\x18\x04 \x01(\x06R\x06toBoot\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12+\n" +
 	"\x04raft\x18\x06 \x01(\v2\x17.outstep.v1.RaftMessageR\x04raft\x121\n" +
-	"\x06status\x18\a \x01(\v2\x19.outstep.v1.ReplicaStatusR\x06status\"\xb8\x02\n" +
+	"\x06status\x18\a \x01(\v2\x19.outstep.v1.ReplicaStatusR\x06status\x124\n" +
+	"\arelayed\x18\n" +
+	" \x01(\v2\x1a.outstep.v1.ReplicaMessageR\arelayed\"\xb8\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1628,7 +1648,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x91\b\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xac\b\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1659,7 +1679,8 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\bwas_slow\x18\x10 \x01(\bR\awasSlow\x12\x1f\n" +
 	"\vis_draining\x18\x11 \x01(\bR\n" +
 	"isDraining\x12!\n" +
-	"\fmay_campaign\x18\x19 \x01(\bR\vmayCampaign\x12 \n" +
+	"\fmay_campaign\x18\x19 \x01(\bR\vmayCampaign\x12\x19\n" +
+	"\bis_relay\x18\x1a \x01(\bR\aisRelay\x12 \n" +
 	"\fis_disk_hung\x18\x1e \x01(\bR\n" +
 	"isDiskHung\x12!\n" +
 	"\fis_suspended\x18\x1f \x01(\bR\visSuspended\x12\x1d\n" +
@@ -1779,24 +1800,25 @@ var file_outstep_v1_replication_proto_depIdxs = []int32{
 	18, // 2: outstep.v1.DeliverRequest.report:type_name -> outstep.v1.NodeReport
 	3,  // 3: outstep.v1.ReplicaMessage.raft:type_name -> outstep.v1.RaftMessage
 	7,  // 4: outstep.v1.ReplicaMessage.status:type_name -> outstep.v1.ReplicaStatus
-	4,  // 5: outstep.v1.ShardConfiguration.members:type_name -> outstep.v1.ShardMember
-	5,  // 6: outstep.v1.ReplicaStatus.configuration:type_name -> outstep.v1.ShardConfiguration
-	0,  // 7: outstep.v1.ReplicaStatus.admission:type_name -> outstep.v1.Admission
-	9,  // 8: outstep.v1.ReplicaState.watermarks:type_name -> outstep.v1.PeerWatermark
-	9,  // 9: outstep.v1.ReplicaState.legacy_peers:type_name -> outstep.v1.PeerWatermark
-	5,  // 10: outstep.v1.LogHistory.configurations:type_name -> outstep.v1.ShardConfiguration
-	6,  // 11: outstep.v1.LogHistory.epochs:type_name -> outstep.v1.ShardEpoch
-	8,  // 12: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
-	10, // 13: outstep.v1.LogMetadata.history:type_name -> outstep.v1.LogHistory
-	14, // 14: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
-	16, // 15: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
-	10, // 16: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.LogHistory
-	15, // 17: outstep.v1.CheckpointManifest.disputed_ranges:type_name -> outstep.v1.KeyRange
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 5: outstep.v1.ReplicaMessage.relayed:type_name -> outstep.v1.ReplicaMessage
+	4,  // 6: outstep.v1.ShardConfiguration.members:type_name -> outstep.v1.ShardMember
+	5,  // 7: outstep.v1.ReplicaStatus.configuration:type_name -> outstep.v1.ShardConfiguration
+	0,  // 8: outstep.v1.ReplicaStatus.admission:type_name -> outstep.v1.Admission
+	9,  // 9: outstep.v1.ReplicaState.watermarks:type_name -> outstep.v1.PeerWatermark
+	9,  // 10: outstep.v1.ReplicaState.legacy_peers:type_name -> outstep.v1.PeerWatermark
+	5,  // 11: outstep.v1.LogHistory.configurations:type_name -> outstep.v1.ShardConfiguration
+	6,  // 12: outstep.v1.LogHistory.epochs:type_name -> outstep.v1.ShardEpoch
+	8,  // 13: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
+	10, // 14: outstep.v1.LogMetadata.history:type_name -> outstep.v1.LogHistory
+	14, // 15: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
+	16, // 16: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
+	10, // 17: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.LogHistory
+	15, // 18: outstep.v1.CheckpointManifest.disputed_ranges:type_name -> outstep.v1.KeyRange
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_replication_proto_init() }

@@ -29,6 +29,8 @@
 // with -plant-bugs compiles in each planted bug, and requires that a test catches it. -update-hints records
 // which seed or scenario did, so that the next search is short.
 //
+// -run 'LaggingCenter|RelayedElections' with -relay-seed-count leaves five replicas only the links of one that lags.
+//
 // -run UnprotectedRollbacks reverts a disk while its peers may be unreachable. It skips a seed that fails after the
 // trigger of that known bug.
 //

@@ -73,8 +73,15 @@ func (s *Simulation) interruptAtStage(cause fault, awaited stage) *server {
 	return actor
 }
 
+const relayedVoteEvent = "relayed vote"
+
 func (r *replica) observeMessage(message *pb.ReplicaMessage) {
 	switch status := message.Status; {
+	case message.Relayed.GetTo() == message.To:
+		vote := message.Relayed.Raft
+		if raftpb.MessageType(vote.GetType()) == raftpb.MsgVoteResp && !vote.Reject {
+			r.counts[relayedVoteEvent]++
+		}
 	case status.GetIsLeader():
 		r.checkSoleLeader(message)
 	case status.GetAcceptedEpochId() != 0:

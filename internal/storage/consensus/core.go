@@ -56,6 +56,8 @@ type Core struct {
 	isRestartDue bool
 	isRemoved    bool
 	isSuperseded bool
+	// blockedTicks counts for how long isElectionBlocked has held.
+	blockedTicks int
 	// haltError, unless nil, stops the replica at haltTick.
 	haltError error
 	haltTick  int
@@ -197,6 +199,7 @@ func (c *Core) Tick() {
 	c.sessions.tick()
 	c.reads.expireReads()
 	c.cancelBlockedFetch()
+	c.updateRelayTimer()
 	if c.haltError != nil && c.self.tick >= c.haltTick {
 		c.self.output.Err = c.haltError
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/test/fixtures/knownbug"
+	"outstep/internal/pb"
 )
 
 func TestFiveReplicasElectALeaderIfOnlyALaggingOneReachesAMajority(t *testing.T) {
@@ -17,5 +17,52 @@ func TestFiveReplicasElectALeaderIfOnlyALaggingOneReachesAMajority(t *testing.T)
 	group.stopReplica(2)
 	group.cutLinks([2]uint64{3, 5})
 	hasLeader := group.runUntil(3*rebalanceTimeoutTicks, func() bool { return group.findLeader() != nil })
-	require.True(knownbug.ExpectFailure(t), hasLeader)
+	require.True(t, hasLeader)
+	require.True(t, group.commitEntry())
+}
+
+// startWithDivergedCenter returns a group in which only node 1 reaches a quorum, through nodes 4 and 5. It has entries
+// of its own term in place of a committed one.
+func startWithDivergedCenter(t *testing.T) *scriptedGroup {
+	group := startScriptedGroup(t, 1, 2, 3, 4, 5)
+	group.isDropped = func(message *pb.ReplicaMessage) bool { return message.From == 1 || message.To == 1 }
+	for range 10 {
+		group.replicas[1].proposeRecord()
+	}
+	group.runTicks(2 * peerTimeoutTicks)
+	require.True(t, group.commitEntry())
+	group.stopReplica(2)
+	group.stopReplica(3)
+	group.cutLinks([2]uint64{4, 5})
+	return group
+}
+
+func TestARelayWithADivergedLogBecomesTheLeader(t *testing.T) {
+	for _, syncTicks := range []int{0, ticksPerSecond / 2, 2 * ticksPerSecond} {
+		group := startWithDivergedCenter(t)
+		group.hasClock = true
+		committed := group.replicas[4].self.log.getPosition()
+		require.True(t, group.runWithSlowDisks(syncTicks, 60*ticksPerSecond, group.replicas[1].isLeading))
+		require.Equal(t, committed.term, group.replicas[1].self.log.getTerm(committed.index))
+	}
+}
+
+func TestRelayingEndsWithTheElection(t *testing.T) {
+	group := startWithDivergedCenter(t)
+	require.True(t, group.commitEntry())
+	isCut := group.isDropped
+	group.isDropped = func(message *pb.ReplicaMessage) bool {
+		require.Nil(t, message.Relayed)
+		return isCut(message)
+	}
+	group.runTicks(3 * relayDelayTicks)
+	require.True(t, group.replicas[1].isLeading())
+}
+
+func TestARelayedMessageOfARemovedServerIsIgnored(t *testing.T) {
+	group := startWithDivergedCenter(t)
+	placement := group.placement
+	placement.AbandonedNodes = []uint64{5}
+	group.replicas[4].SetPlacement(placement)
+	require.False(t, group.commitEntry())
 }

@@ -13,7 +13,9 @@ var leaderMessageTypes = []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgHeartbeat
 
 // HandleMessage processes a message from a peer. It does not modify message.
 func (c *Core) HandleMessage(message *pb.ReplicaMessage) {
-	if message.Status != nil {
+	if message.Relayed != nil {
+		c.handleRelayedMessage(message.Relayed)
+	} else if message.Status != nil {
 		c.handleStatus(message)
 	} else if peer := c.sessions.acceptRaftMessage(message); peer != nil && c.self.node != nil &&
 		message.Raft != nil && len(message.Raft.EntryTerms) == len(message.Raft.EntryData) {
@@ -45,8 +47,8 @@ func (c *Core) describeReplica() *pb.ReplicaStatus {
 		Configuration: self.getCommittedConfiguration(), DesiredNodes: self.placement.Nodes,
 		StorageDelayNanoseconds: int64(c.handover.storageDelay),
 		WasSlow:                 c.handover.wasSlow(), IsDraining: self.isDraining,
-		MayCampaign: c.election.mayCampaign(),
-		IsDiskHung:  self.diskState != DiskHealthy, IsSuspended: self.isSuspended,
+		MayCampaign: c.election.mayCampaign(), IsRelay: c.isRelay(),
+		IsDiskHung: self.diskState != DiskHealthy, IsSuspended: self.isSuspended,
 		IsDamaged: self.isDamaged || self.isStateLost, IsVerified: c.reconfigurer.hasVerifiedFiles(),
 	}
 	if self.isStateLost {

@@ -244,4 +244,5 @@ func (t *sessionTable) makeEnvelope(peer *peer) *pb.ReplicaMessage {
 func (t *sessionTable) send(message *pb.ReplicaMessage) {
 	message.Sequence = t.self.durableSequence
 	t.self.output.Messages = append(t.self.output.Messages, message)
+	t.copyToRelays(message)
 }
