@@ -232,3 +232,9 @@ once none failed. The bound stays, and `make faults` gives each case two cores.
 
 The steps of CI added up to about 35 minutes. The fault matrix keeps 80% of the cores busy, so nothing can run beside it. The simulation's seeds and
 planted bugs, which took 264 s, now run at the lowest priority beside the earlier steps. CI then took 1,543 s with warm caches.
+
+## Late records that waited for a grant
+
+`late_results` missed the planted overwrite in 1 of 42 runs. The model released all held calls at once, and a first request of four such
+records exceeds 256 KiB, so it waits for a grant that the partition holds back. That explanation comes from reading the worker. The case
+now releases one call 200 ms before the others, and caught the overwrite in 95 of 95 runs.

@@ -149,6 +149,11 @@ func isolateResults(h *harness, relays ...*cluster.Process) {
 	for _, process := range isolated {
 		h.Partition(process, h.GetOthers(isolated...)...)
 	}
+	// One record leads, since a request with several large ones waits for a grant, which the partition holds back.
+	leadingKey := calls[len(calls)-1].AgentStep
+	h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool { return key != leadingKey })
+	h.WaitUntil("the isolated worker has a response", func() bool { return len(h.getRunningCalls(0, late)) < len(calls) })
+	time.Sleep(200 * time.Millisecond)
 	h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool {
 		return slices.ContainsFunc(calls,
 			func(call history.Call) bool { return call.Agent == key.Agent && call.Step < key.Step })
