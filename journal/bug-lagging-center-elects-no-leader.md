@@ -34,3 +34,7 @@ why an election is slow, so peers send the copies even if all links work, until 
 | `TestSeedsWithFaultsDuringRelayedElections` | 1,000 | 3,172 |
 | `TestSeedsWithMembershipChanges` | 2,000 | 2,924 |
 | Disk faults and corruption | 400 | 854 |
+
+**A one-way link.** A model tester of this fix stalled it for 25 s: the center heard a lagging voter that could not hear it, counted that
+vote, and never relayed. One live voter with a greater log now suffices
+(`TestALaggingCenterRelaysAlthoughItHearsAVoterThatCannotHearIt`).

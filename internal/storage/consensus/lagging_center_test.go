@@ -21,6 +21,23 @@ func TestFiveReplicasElectALeaderIfOnlyALaggingOneReachesAMajority(t *testing.T)
 	require.True(t, group.commitEntry())
 }
 
+func TestALaggingCenterRelaysAlthoughItHearsAVoterThatCannotHearIt(t *testing.T) {
+	const longest, center, linked, unreachable = 2, 3, 4, 5
+	group := startScriptedGroup(t, 1, 2, 3, 4, 5)
+	require.True(t, group.commitEntry())
+	group.runTicks(peerTimeoutTicks)
+	group.cutLinks([2]uint64{1, center}, [2]uint64{1, linked}, [2]uint64{1, unreachable})
+	group.replicas[1].proposeRecord()
+	group.runTicks(2)
+	group.stopReplica(1)
+	group.isDropped = func(message *pb.ReplicaMessage) bool {
+		return message.From != center && message.To != center || message.To == unreachable
+	}
+	require.True(t, group.replicas[center].self.log.getPosition().isBefore(group.replicas[longest].self.log.getPosition()))
+	require.True(t, group.runUntil(3*rebalanceTimeoutTicks, group.replicas[center].isLeading))
+	require.True(t, group.commitEntry())
+}
+
 // startWithDivergedCenter returns a group in which only node 1 reaches a quorum, through nodes 4 and 5. It has entries
 // of its own term in place of a committed one.
 func startWithDivergedCenter(t *testing.T) *scriptedGroup {

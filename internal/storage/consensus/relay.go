@@ -19,12 +19,17 @@ import (
 // relayDelayTicks leaves time for an election over direct links, whose leader can stay.
 const relayDelayTicks = peerTimeoutTicks
 
-// isElectionBlocked reports whether this voter has no leader and reaches a quorum that would not elect it. A quorum of
-// two needs no relay, since the peer with the greater log reaches it too.
+// isElectionBlocked reports whether this voter has no leader and reaches a quorum that may not elect it. One greater
+// log suffices, since a live peer whose vote would replace that one's may not hear this voter. A quorum of two needs
+// no relay, since the peer with the greater log reaches it too.
 func (c *Core) isElectionBlocked() bool {
 	self, newest := c.self, c.memberView.newest
+	hasGreaterLog := func(peer *peer) bool {
+		return c.sessions.isLiveVoter(peer) && self.log.getPosition().isBefore(peer.getPosition())
+	}
 	return self.leader == raft.None && findMember(newest, self.raftID).GetIsVoter() &&
-		len(makeConfState(newest).Voters) > MinReplicaCount && !c.founding.isElectable() &&
+		len(makeConfState(newest).Voters) > MinReplicaCount &&
+		(!c.founding.isElectable() || slices.ContainsFunc(c.sessions.peers, hasGreaterLog)) &&
 		hasQuorum(newest, func(voter *pb.ShardMember) bool {
 			return voter.RaftId == self.raftID || c.sessions.isLive(c.sessions.findByRaftID(voter.RaftId))
 		})
