@@ -27,3 +27,5 @@ since it would come after the first answers. The case `load_directly` in `test_s
 
 **The hook recursed.** A model tester of that change saw a service die with `RecursionError` beside a finder that asks all other finders.
 The hook now ignores a search that its own thread has begun (`test_service_starts_beside_a_finder_that_asks_all_other_finders`).
+That guard hid the plain spec from a finder that wraps it without a location, so the next model tester saved two versions. The hook now skips
+only the finder that is asking (the case `load_wrapped`).

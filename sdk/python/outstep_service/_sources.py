@@ -53,8 +53,8 @@ class SourceLog:
         self._versions: dict[str, tuple[str, float, int]] = {}
         self._module_count = 0
         self._claimed_paths: set[str] = set()
-        # Each search in progress, as a thread id and a module name.
-        self._searches: set[tuple[int, str]] = set()
+        # Each search in progress, as a thread id, a module name and the id of a finder.
+        self._searches: set[tuple[int, str, int]] = set()
 
     def record_modules(self) -> None:
         if self._module_count == len(sys.modules):
@@ -82,20 +82,18 @@ class SourceLog:
         """In sys.meta_path, claim what a later finder finds. A reload has `target`."""
         if target is not None or self not in sys.meta_path:  # a tool may have wrapped this finder
             return None
-        search = threading.get_ident(), name
-        if search in self._searches:  # a later finder asks all others
-            return None
-        self._searches.add(search)
-        try:
-            return self._ask_later_finders(name, path)
-        finally:
-            self._searches.remove(search)
-
-    def _ask_later_finders(self, name: str, path: Sequence[str] | None) -> ModuleSpec | None:
         for finder in sys.meta_path[sys.meta_path.index(self) + 1 :]:
             if not hasattr(finder, "find_spec"):
                 break
-            if (spec := finder.find_spec(name, path, None)) is not None:
+            search = threading.get_ident(), name, id(finder)
+            if search in self._searches:  # this finder is asking all others
+                continue
+            self._searches.add(search)
+            try:
+                spec = finder.find_spec(name, path, None)
+            finally:
+                self._searches.remove(search)
+            if spec is not None:
                 if spec.has_location and spec.origin is not None:
                     self._claim_content(spec.origin)
                 return spec  # so that no finder is asked twice

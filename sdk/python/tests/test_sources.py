@@ -82,8 +82,23 @@ LOADING_PROGRAM = """
             if name == "editable":
                 return importlib.util.spec_from_file_location(name, os.path.abspath("helper.py"))
 
+    class WrappingFinder:
+        is_searching = False
+
+        def find_spec(self, name, path, target=None):
+            if name != "helper" or self.is_searching:
+                return None
+            self.is_searching = True
+            spec = importlib.util.find_spec(name)
+            self.is_searching = False
+            return importlib.machinery.ModuleSpec(name, spec.loader, origin=spec.origin)
+
     sys.dont_write_bytecode = True
-    sys.meta_path.append(EditableFinder())
+    sys.meta_path = [WrappingFinder(), *sys.meta_path, EditableFinder()]
+
+    def load_wrapped():
+        sys.path.append(os.getcwd())
+        return __import__("helper")
 
     def load_editable():
         return __import__("editable")
@@ -108,6 +123,7 @@ LOADING_PROGRAM = """
     [
         "load_editable",
         "load_zipped",
+        "load_wrapped",
         pytest.param(
             "load_directly",
             marks=pytest.mark.xfail(
