@@ -39,3 +39,6 @@ A run keeps its revision, so `TestDraftLabelInAnotherLanguageIsRecognizedInRevis
 **A known label hid an unknown one.** A model tester of that rule got `Draft:` above `Next action:` saved, since only the last line was read,
 and `A)` for the agent `a0000`. A heading directly above a known label must now be known too, and a lone letter or number must be the whole
 id (`TestReply_AcceptedLabelHidesNoEarlierOne`).
+
+The next model tester found that this rule missed bold headings, took `Position:` above a line of numbers for one, refused `## Day 3`, and took
+quadratic time. It now reads at most eight stacked labels. A plain line such as `Draft`, or a heading further up, is still missed.

@@ -12,8 +12,8 @@ var (
 	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।|]*\z`)
 	// wordlessLinesPattern matches the last lines if they have no letter, such as a rule or the marker of a list item.
 	wordlessLinesPattern = regexp.MustCompile(`\n\PL*\z`)
-	// headingPattern matches a last line that ends with a colon or is a Markdown heading.
-	headingPattern = regexp.MustCompile(`(?m)(?:[:：][*_\s]*|^#.*)\z`)
+	// headingPattern matches a last line that ends with a colon, is bold or is a Markdown heading. Only rules may follow.
+	headingPattern = regexp.MustCompile(`(?m)(?:[:：]|^#.*|^\*\*.*\*\*)[-=*_>\s]*\z`)
 	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.
 	innerPeriodPattern = regexp.MustCompile(`\b(?:Mrs?|Ms|Dr|Prof|St)\.|\.( *[\p{Ll}\d])`)
 	// labelWordPattern matches a number, a word, or about as much of a script that has no spaces.
@@ -26,7 +26,7 @@ var (
 		a an the this that my our your s m ll i it is am are as in of for to and with here you go do does will
 		sure ok okay alright certainly course so then now thus therefore hence assistant agent character
 		next current chosen selected updated corrected revised fixed valid formatted requested resulting complete
-		object actions decision choice result conclusion solution move step turn
+		object actions decision choice result conclusion solution move step turn day
 		say says decide decides decided choose chooses chose respond responds responding replies replying answers
 		antwort aktion ausgabe entscheidung ergebnis meine die nächste endgültige finale hier ist
 		réponse sortie décision résultat ma mon la l prochaine suivante voici
@@ -45,11 +45,24 @@ func splitLabelWords(text string) []string {
 // answer nor the agent. Labels of drafts cannot be listed for every language, so only those of answers are. A known
 // label counts only if any heading directly above it is known too.
 func endsWithUnknownLabel(text, agentID string) bool {
+	const maxLabelCount = 8
+	for range maxLabelCount {
+		isUnknown, above := readLastLabel(text, agentID)
+		if isUnknown || !headingPattern.MatchString(above) {
+			return isUnknown
+		}
+		text = above
+	}
+	return true
+}
+
+// readLastLabel returns the lines above a known label that ends text, and otherwise none.
+func readLastLabel(text, agentID string) (isUnknown bool, above string) {
 	const maxLabelWords = 3
 	text = strings.TrimSpace(wordlessLinesPattern.ReplaceAllString(text, ""))
 	words := splitLabelWords(leadInPattern.FindString(innerPeriodPattern.ReplaceAllString(text, " $1")))
-	if len(slices.DeleteFunc(slices.Clone(words), isNumber)) > maxLabelWords {
-		return false
+	if len(words) == 0 || len(slices.DeleteFunc(slices.Clone(words), isNumber)) > maxLabelWords {
+		return false, ""
 	}
 	idWords := splitLabelWords(agentID)
 	for index, word := range words {
@@ -58,11 +71,10 @@ func endsWithUnknownLabel(text, agentID string) bool {
 			isKnown = isOwnNumber(word, words[:index], idWords)
 		}
 		if !isKnown {
-			return true
+			return true, ""
 		}
 	}
-	above := wordlessLinesPattern.ReplaceAllString(text[:max(strings.LastIndexByte(text, '\n'), 0)], "")
-	return len(words) > 0 && headingPattern.MatchString(above) && endsWithUnknownLabel(above, agentID)
+	return false, text[:max(strings.LastIndexByte(text, '\n'), 0)]
 }
 
 func isNumber(word string) bool { return strings.ContainsFunc(word, unicode.IsNumber) }
@@ -74,6 +86,6 @@ func isOwnNumber(number string, earlierWords, idWords []string) bool {
 		return slices.Equal(idWords, []string{number})
 	}
 	previous := earlierWords[len(earlierWords)-1]
-	return previous == "step" || previous == "turn" ||
+	return previous == "step" || previous == "turn" || previous == "day" ||
 		slices.Contains(idWords, number) && (previous == "agent" || slices.Contains(idWords, previous))
 }

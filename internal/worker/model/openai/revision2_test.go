@@ -2,6 +2,7 @@ package openai
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -151,6 +152,8 @@ func TestReply_AcceptedLabelHidesNoEarlierOne(t *testing.T) {
 	for before, isAccepted := range map[string]bool{
 		"Draft:\nStep 1: ": false, "**Entwurf:**\n- Next action: ": false, "## Draft\nAnswer:\nAction: ": false,
 		"下書き：\n行動：": false, "Some things that I could do\nA) ": false,
+		"**Option 1**\nAction: ": false, strings.Repeat("Action:\n", 2000): false,
+		"Position:\n(3, 4)\nAction: ": true, "## Day 3\nAction: ": true,
 		"Final answer:\nAction: ": true, "Thought: bread\nAction: ": true, "Hungry\nAction: ": true,
 		"Draft: wait.\nAction: ": true, "Here is what I will do:\nAction: ": true,
 	} {
