@@ -55,7 +55,7 @@ func TestRelaysWithTLSCarryTheLargestRecordsAtTheFileLimit(t *testing.T) {
 		slices.Sort(values)
 		return values
 	}
-	// An idle session gets only its first message, which asks for relays only if the coordinator knows of other workers.
+	// An idle session gets only its first message, which asks for relays only if other workers are known.
 	const firstWorkerCount = 6
 	startWorkers(firstWorkerCount)
 	waitUntil(t, "the coordinator has the first workers", func() bool {

@@ -152,7 +152,9 @@ func isolateResults(h *harness, relays ...*cluster.Process) {
 	// One record leads, since a request with several large ones waits for a grant, which the partition holds back.
 	leadingKey := calls[len(calls)-1].AgentStep
 	h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool { return key != leadingKey })
-	h.WaitUntil("the isolated worker has a response", func() bool { return len(h.getRunningCalls(0, late)) < len(calls) })
+	h.WaitUntil("the isolated worker has a response", func() bool {
+		return len(h.getRunningCalls(0, late)) < len(calls)
+	})
 	time.Sleep(200 * time.Millisecond)
 	h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool {
 		return slices.ContainsFunc(calls,

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/test/fixtures/knownbug"
 )
 
 func TestFiveReplicasElectALeaderIfOnlyALaggingOneReachesAMajority(t *testing.T) {
@@ -33,7 +34,7 @@ func TestALaggingCenterRelaysAlthoughItHearsAVoterThatCannotHearIt(t *testing.T)
 	group.isDropped = func(message *pb.ReplicaMessage) bool {
 		return message.From != center && message.To != center || message.To == unreachable
 	}
-	require.True(t, group.replicas[center].self.log.getPosition().isBefore(group.replicas[longest].self.log.getPosition()))
+	require.Less(t, group.replicas[center].self.log.lastIndex, group.replicas[longest].self.log.lastIndex)
 	require.True(t, group.runUntil(3*rebalanceTimeoutTicks, group.replicas[center].isLeading))
 	require.True(t, group.commitEntry())
 }
@@ -62,6 +63,28 @@ func TestARelayWithADivergedLogBecomesTheLeader(t *testing.T) {
 		require.True(t, group.runWithSlowDisks(syncTicks, 60*ticksPerSecond, group.replicas[1].isLeading))
 		require.Equal(t, committed.term, group.replicas[1].self.log.getTerm(committed.index))
 	}
+}
+
+func TestARelayBecomesTheLeaderIfEachAppendTakesSecondsToReachIt(t *testing.T) {
+	const transferRoundCount = 4 * roundsPerSecond
+	group := startWithDivergedCenter(t)
+	isCut, delayed := group.isDropped, map[int][]*pb.ReplicaMessage{}
+	group.isDropped = func(message *pb.ReplicaMessage) bool {
+		if message.To != 1 || len(message.GetRaft().GetEntryData()) == 0 {
+			return isCut(message)
+		}
+		arrivalRound := group.roundCount + transferRoundCount
+		delayed[arrivalRound] = append(delayed[arrivalRound], message)
+		return true
+	}
+	isLeading := group.runUntil(60*ticksPerSecond, func() bool {
+		for _, message := range delayed[group.roundCount] {
+			group.replicas[1].HandleMessage(message)
+		}
+		delete(delayed, group.roundCount)
+		return group.replicas[1].isLeading()
+	})
+	require.True(knownbug.ExpectFailure(t), isLeading)
 }
 
 func TestRelayingEndsWithTheElection(t *testing.T) {

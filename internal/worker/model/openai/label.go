@@ -12,7 +12,7 @@ var (
 	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।|]*\z`)
 	// wordlessLinesPattern matches the last lines if they have no letter, such as a rule or the marker of a list item.
 	wordlessLinesPattern = regexp.MustCompile(`\n\PL*\z`)
-	// headingPattern matches a last line that ends with a colon, is bold or is a Markdown heading. Only rules may follow.
+	// headingPattern matches a last line, before any rule, that ends with a colon, is bold or is a heading.
 	headingPattern = regexp.MustCompile(`(?m)(?:[:：]|^#.*|^\*\*.*\*\*)[-=*_>\s]*\z`)
 	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.
 	innerPeriodPattern = regexp.MustCompile(`\b(?:Mrs?|Ms|Dr|Prof|St)\.|\.( *[\p{Ll}\d])`)
