@@ -187,6 +187,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A stale server and two empty disks founded an old history](bug-founding-from-a-stale-map.md)
 - [Fragments of a large input let calls start after a pause had returned](bug-fragments-started-calls-after-pause.md)
 - [Garbage doubled the memory of a worker with large records](bug-garbage-doubled-large-records.md)
+- [A shard elects no leader if its greatest log has no store](bug-greatest-log-without-store.md)
 - [A gRPC request without the token took gigabytes of memory](bug-grpc-message-before-token.md)
 - [A run whose model began to hang took all slots](bug-hanging-run-took-all-slots.md)
 - [Hedging counted the wrong call's usage](bug-hedge-usage-of-wrong-call.md)

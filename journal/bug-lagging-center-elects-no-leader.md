@@ -38,3 +38,7 @@ why an election is slow, so peers send the copies even if all links work, until 
 **A one-way link.** A model tester of this fix stalled it for 25 s: the center heard a lagging voter that could not hear it, counted that
 vote, and never relayed. One live voter with a greater log now suffices
 (`TestALaggingCenterRelaysAlthoughItHearsAVoterThatCannotHearIt`).
+
+**Still open.** On a slow link, the interim leader's second ends before its entries arrive. With a lag of 3 MB at 4 Mbit/s, the same tester saw
+elections repeat for 100 s in 3 of 3 runs, against 18 s with a stable leader. The run did not continue within 30 s of the other link's return either, probably
+because appends of old terms filled the slow one. No fix was tried. `TestARelayBecomesTheLeaderIfEachAppendTakesSecondsToReachIt` is expected to fail.
