@@ -42,3 +42,5 @@ id (`TestReply_AcceptedLabelHidesNoEarlierOne`).
 
 The next model tester found that this rule missed bold headings, took `Position:` above a line of numbers for one, refused `## Day 3`, and took
 quadratic time. It now reads at most eight stacked labels. A plain line such as `Draft`, or a heading further up, is still missed.
+A third tester got a draft saved across a list marker, and two bold fields on one line refused; both are corrected. A harmless bold heading
+such as `**Thinking**` directly above the label now costs a retry.

@@ -12,8 +12,8 @@ var (
 	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।|]*\z`)
 	// wordlessLinesPattern matches the last lines if they have no letter, such as a rule or the marker of a list item.
 	wordlessLinesPattern = regexp.MustCompile(`\n\PL*\z`)
-	// headingPattern matches a last line, before any rule, that ends with a colon, is bold or is a heading.
-	headingPattern = regexp.MustCompile(`(?m)(?:[:：]|^#.*|^\*\*.*\*\*)[-=*_>\s]*\z`)
+	// headingPattern matches a last line, before rules and list markers, that ends with a colon, is bold or is a heading.
+	headingPattern = regexp.MustCompile(`(?m)(?:[:：]|^#.*|^\*\*[^*\n]*\*\*)(?:[-=*_>+.\s]|^\d+[.)])*\z`)
 	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.
 	innerPeriodPattern = regexp.MustCompile(`\b(?:Mrs?|Ms|Dr|Prof|St)\.|\.( *[\p{Ll}\d])`)
 	// labelWordPattern matches a number, a word, or about as much of a script that has no spaces.

@@ -153,6 +153,7 @@ func TestReply_AcceptedLabelHidesNoEarlierOne(t *testing.T) {
 		"Draft:\nStep 1: ": false, "**Entwurf:**\n- Next action: ": false, "## Draft\nAnswer:\nAction: ": false,
 		"下書き：\n行動：": false, "Some things that I could do\nA) ": false,
 		"**Option 1**\nAction: ": false, strings.Repeat("Action:\n", 2000): false,
+		"Draft:\n1.\nAction: ": false, "Options:\n...\nAction: ": false, "**Mood:** **happy**\nAction: ": true,
 		"Position:\n(3, 4)\nAction: ": true, "## Day 3\nAction: ": true,
 		"Final answer:\nAction: ": true, "Thought: bread\nAction: ": true, "Hungry\nAction: ": true,
 		"Draft: wait.\nAction: ": true, "Here is what I will do:\nAction: ": true,
