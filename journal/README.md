@@ -299,6 +299,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A scrub missed the loss of the files that describe a log](bug-scrub-misses-log-metadata.md)
 - [A scrub found no corruption in a store that could not be opened again](bug-scrub-misses-manifest.md)
 - [One 4xx made an OpenAI run differ from lockstep](bug-seed-lost-after-refusal.md)
+- [A log accepts a segment that it wrote before its disk was rolled back](bug-segment-of-abandoned-history.md)
 - [A reply that the server aborted changed the retry's seed and prompt](bug-server-abort-changed-retry.md)
 - [--set replaced a list with a mapping, and kept a key set to null](bug-set-replaces-list.md)
 - [--set with an index in brackets added a key](bug-set-with-brackets-added-a-key.md)

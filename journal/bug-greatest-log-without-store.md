@@ -1,6 +1,6 @@
 # A shard elects no leader if its greatest log has no store
 
-**Found by** the simulation, in 1 of 1,700 new seeds with corruption. It was not reproduced on real processes.
+**Found by** the simulation, in 1 of 3,000 new seeds with corruption. It was not reproduced on real processes.
 
 **How it showed.** Of three replicas, the leader came back without a usable store, the second lost its disk, and the third lacked the last 74
 entries. There was no leader two minutes later, although `cluster recover` had removed the lost server. Neither replica reported a reason for waiting.

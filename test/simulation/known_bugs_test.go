@@ -16,3 +16,12 @@ func TestAShardResumesIfItsGreatestLogHasNoStore(t *testing.T) {
 	}
 	require.NoError(knownbug.ExpectFailure(t), err)
 }
+
+// In this seed, a disk returns to a snapshot, and then gets a log segment that it wrote after that snapshot.
+func TestALogWithASegmentOfAnAbandonedHistoryRetiresItsRaftID(t *testing.T) {
+	_, err := Run(firstCorruptionSeed+950881, getLog())
+	if err != nil {
+		require.ErrorContains(t, err, "forgotten promise")
+	}
+	require.NoError(knownbug.ExpectFailure(t), err)
+}
