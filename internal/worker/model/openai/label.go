@@ -12,7 +12,7 @@ var (
 	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।|]*\z`)
 	// wordlessLinesPattern matches the last lines if they have no letter, such as a rule or the marker of a list item.
 	wordlessLinesPattern = regexp.MustCompile(`\n\PL*\z`)
-	// headingPattern matches a last line, before rules and list markers, that ends with a colon, is bold or is a heading.
+	// headingPattern matches a last line that has a final colon, is bold or is a heading, and any markers after it.
 	headingPattern = regexp.MustCompile(`(?m)(?:[:：]|^#.*|^\*\*[^*\n]*\*\*)(?:[-=*_>+.\s]|^\d+[.)])*\z`)
 	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.
 	innerPeriodPattern = regexp.MustCompile(`\b(?:Mrs?|Ms|Dr|Prof|St)\.|\.( *[\p{Ll}\d])`)
