@@ -81,7 +81,7 @@ func (reader *inputReader) scanSaved(
 		FirstStep: steps.first, LastStep: steps.last, Agents: api.BuildAgentRanges(agents...), Omitted: omitted,
 		AllowUnsaved: steps.last > reader.run.MinStep,
 	}
-	return reader.run.ScanStoredRecords(ctx, reader.run.RunReference, selection, func(record *world.Record) error {
+	return reader.run.ScanOpenRun(ctx, reader.run.RunStatus, selection, func(record *world.Record) error {
 		visit(record)
 		return nil
 	})

@@ -56,6 +56,27 @@ func TestSelectiveReadsTransferLittleMoreThanTheyPrint(t *testing.T) {
 	})
 }
 
+func TestInputRequestsTheStatusOnce(t *testing.T) {
+	t.Parallel()
+	model := startModel(t, respondIdle)
+	run := getSharedCluster(t, 1).submitRun(t, model.writeScenario(t, 3, buildAgentLines(4)...))
+	run.runCommand("wait")
+	var statusCount atomic.Int64
+	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(&url.URL{Scheme: "http", Host: run.cluster.Servers[0].Address})
+	}}
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.Request.URL.Path == "/v1/runs/"+run.id && response.StatusCode == http.StatusOK {
+			statusCount.Add(1)
+		}
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	defer server.Close()
+	require.NotEmpty(t, runOutstep(t, "input", run.id, "a01", "3", "--servers", server.Listener.Addr().String()))
+	require.EqualValues(t, 1, statusCount.Load())
+}
+
 // respondWithWalk appends to a large private value, and declares a walk that neighbors may interrupt.
 func respondWithWalk(call *call) {
 	var path []string

@@ -43,6 +43,13 @@ func (client *Client) ScanStoredRecords(
 	if err != nil {
 		return err
 	}
+	return client.ScanOpenRun(ctx, status, selection, visit)
+}
+
+// ScanOpenRun is ScanStoredRecords for a caller that has a status of the run. It uses only fields that never change.
+func (client *Client) ScanOpenRun(
+	ctx context.Context, status *api.RunStatus, selection api.Selection, visit func(*world.Record) error,
+) error {
 	parts, err := client.splitScan(ctx, selection, status.AgentCount)
 	if err != nil {
 		return err
