@@ -26,3 +26,4 @@ the run that the refusal names, and submits again (`TestTheSlurmScriptRestoresTh
 would cost each job the time and space of runs that it rarely needs.
 
 **Test.** `TestForksAtOneStepWakeTheAgentsThatTheirNetEditsWake`. It replaces a test that asserted the old calls for the same edits.
+`TestForkOfAForkCanUndoAWake` first showed the bug.
