@@ -23,7 +23,8 @@ The empty server still copies one of the two versions, since nothing tells which
 | Keeping every replaced store | It would double the disk use after each long outage. |
 
 **What remains.** A replica that is down or silent during the copy, and in no known conflict, is not compared.
-`TestRepair_NewReplicaCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages` is expected to fail. Of the stores that were too
+`TestRepair_NewReplicaCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages` and
+`TestRepair_NewReplicaCopiesNoValueWithoutAChecksumWhileThePeersAreDown` are expected to fail. Of the stores that were too
 large to compare locally, only the latest is kept, in `damaged/state`.
 
 The local comparison at first [kept a replica from catching up](bug-comparison-prevented-catching-up.md).

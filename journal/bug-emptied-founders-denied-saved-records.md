@@ -33,7 +33,8 @@ and the reports have one more field. The fault cases of a second cluster delay t
 
 **Tests.** `TestEmptyServersCreateNoClusterIfAWorkerKnowsFurtherServers`, `TestEvidenceAtAnyEmptyServerPreventsASecondCluster`,
 `TestEveryServerOfASecondClusterKeepsLateEvidenceOfTheOriginal`, `TestEmptiedFoundersDoNotDenyASavedRecord`, and the fault cases `emptied_*`,
-whose readers name no cluster. `TestEmptiedFoundersWithANewRunDoNotDenyASavedRecord` shows what remains, and is expected to fail.
+whose readers name no cluster. `TestEmptiedFoundersWithANewRunDoNotDenyASavedRecord` and
+`TestEmptiedFoundersDoNotDenyTheStatusOfARun` show what remains, and are expected to fail.
 
 ## The converse
 

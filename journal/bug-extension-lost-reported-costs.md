@@ -17,4 +17,5 @@ the bound is again `n * max`.
 The same loss makes the status total too low for calls without a record, such as a hedge that lost. In a unit test, one lost report of 900 tokens
 lowered the total from 2,200 to 1,300, while the exact budget counted 4,400.
 
-**Tests.** `TestExtensionSavesTheLedgerOfAnotherRunWithABudget`. `TestASavedCallWhoseReportAFailoverLosesCountsAtItsCost` is expected to fail.
+**Tests.** `TestExtensionSavesTheLedgerOfAnotherRunWithABudget`. `TestASavedCallWhoseReportAFailoverLosesCountsAtItsCost` and
+`TestAFailoverKeepsTheUsageOfACallWithoutARecord` are expected to fail.

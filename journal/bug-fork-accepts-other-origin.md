@@ -18,4 +18,5 @@ At step 0 the run is more likely no fork at all, so that is refused, and the mes
 
 **Test.** `TestAnExistingForkAcceptsOnlyItsOwnOriginAndEdits`.
 
-`TestForkOfAnEarlierReleaseRefusesAnotherOrigin` is expected to fail.
+`TestForkOfAnEarlierReleaseRefusesAnotherOrigin` and
+`TestForkOfAnEarlierReleaseRefusesFewerEdits` are expected to fail.

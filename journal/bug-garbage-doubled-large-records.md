@@ -17,7 +17,6 @@ The percentage was sometimes one collection out of date, and then allowed too mu
 
 **Cost.** More collections above 768 MiB. The runs took 14.7 to 16.1 s, against 16.4 and 16.9 s before. `GOGC` turns the limit off.
 
-**What remains.** While saving is slow, each slot holds its record, because a paid response must be read. A worker also accepts every
-recheck, whatever its size. See [worker-memory.md](worker-memory.md#what-is-not-bounded).
+**What remains.** While saving is slow, each slot holds its record, because a paid response must be read. See [worker-memory.md](worker-memory.md#what-is-not-bounded).
 
 **Test.** `BenchmarkWorkerMemory/records_2MiB`.

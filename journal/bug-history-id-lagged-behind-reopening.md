@@ -31,3 +31,4 @@ would make a run unreadable if its load had ended.
 
 **Remaining.** If the coordinator fails before it lists the reopening, or needs over 2 s, the scan continues under the old id. An exact id needs the
 shard to store its first unsaved step when it reopens. `TestAScanNoticesAReopeningThatShardZeroNeverLists` is expected to fail.
+So is `TestAScanKeepsItsHistoryIDIfShardZeroListsAReopeningLate`, which shows the false rewind.

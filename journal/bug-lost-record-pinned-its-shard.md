@@ -12,6 +12,7 @@ They got 503. Separately, a shard with a record that no replica could read never
 | Nothing read a replaced store, so one failed request to it lost its records. | The stores in `damaged/state-N` are sources of each repair, if the log's history has their last entry. |
 
 A table is still repaired whole or not at all. So a damaged replica may have the only copy of a record, and keeps its files when it is removed.
+`TestRepair_ContinuesAfterATableBlockThatNoReplicaCanRead` is expected to fail.
 
 **Rejected.** Healing around a voter that is down would remove the replica that may have the record.
 

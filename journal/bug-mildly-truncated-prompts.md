@@ -44,3 +44,4 @@ truncating server and the run rightly pauses. It passes once the mock counts the
 
 `TestReplyToAMildlyTruncatedPromptIsNotSaved` shows what remains, and `TestPromptThatHasExactlyAContextSizeIsNotRepeated` shows
 the cost. Both are expected to fail.
+So is `TestCompletion_RefusesAMildTruncationAfterTheContextIsLowered`.

@@ -18,3 +18,4 @@ halted, or the other peer fails. Keys without a checksum and values that differ 
 **Cost.** Each peer reads the replaced range once more, and sends digests. A silent peer delays each attempt by one timeout of 10 s.
 
 **Tests.** `TestRepair_RestoresARecordThatOnlyTheSecondPeerHas`. `TestRepair_RestoresARecordOnceTheOnlyPeerWithItIsBack` is expected to fail.
+So are `TestRepair_RestoresARecordAfterAnInterruptedComparison` and `TestRepair_RestoresARecordWithoutAChecksumThatOnlyTheSecondPeerHas`.

@@ -25,4 +25,5 @@ of saves would close the 100 ms, but pass through relays and miss the steps that
 shard needs all its voters once.
 
 **Tests.** `TestAWitnessedCommitDelaysOnlyTheElectionOfARolledBackMajority` and the fault case `rolled_back_disk_without_leader`.
-`TestOneRevertedDiskLosesNoSavedStep` has no worker, and is still expected to fail.
+`TestOneRevertedDiskLosesNoSavedStep` has no worker, and is still expected to fail. So is
+`TestARolledBackDiskElectsNoLeaderThatLacksACommitAfterTheWitnessedOne`, in which the workers' evidence is as old as the snapshot.

@@ -9,3 +9,6 @@ A known limit, which a model tester of model calls reproduced: with a name for e
 gives the same store as before, and runs that exist keep the old limit until they are restored from a backup.
 
 **Tests.** `TestEveryUsageNameIsTotaledOrRefused`, `TestUsageNamesAboveTheLimitShareOneTotal`.
+
+**Still open.** A run of an earlier release keeps that limit. Its shards have discarded the later amounts, and no recount from the records was
+tried. `TestARunOfAnEarlierReleaseTotalsEveryUsageName` is expected to fail.

@@ -12,6 +12,6 @@ share their polls. Without that sharing, 3,572 of 4,000 still got 503 on an over
 **Cost.** A snapshot with `wait` checks its shards in sequence, which takes one quorum read for each.
 
 **Tests.** `TestWaitingReadsShareOnlyEqualSpecs`, `TestAWaitingSnapshotPollsOneShardAtATime` and `TestWaitingSnapshotsShareTheirPolls`.
-`TestWaitingReadsDoNotEachHoldTheRunsSettings` allows 0.6 MiB a read on a real server. Its first version failed with 200 reads, at 276 MiB. That
+`TestWaitingReadsDoNotEachHoldTheRunsSettings` allows 0.4 MiB a read on a real server. Its first version failed with 200 reads, at 276 MiB. That
 was the garbage that the heap ballast of 256 MiB permits under any load: 200, 1,500 and 3,500 reads peaked at 303, 384 and 614 MiB.
 The test now has 1,500 reads, which took 2,183 MiB without the sharing.
