@@ -16,6 +16,8 @@ func newRecoverCommand() *cobra.Command {
 
 Each such shard continues from the most complete replica that survives. Saved steps that only the lost
 servers held are discarded. If the servers can be started again, do that instead: it loses nothing.
+A replica does not count if cluster status reports that it has no usable record store. Its server keeps
+its files in a directory superseded-shard-*.
 
 Every other server must be up. Without a terminal, --yes is required.`,
 	}
@@ -39,6 +41,8 @@ Every other server must be up. Without a terminal, --yes is required.`,
 		fmt.Fprintf(stdout, "Lost servers: %s\nShards without a majority: %s\n",
 			formatIDs(lostIDs), formatIDs(recovery.Shards))
 		fmt.Fprintln(stdout, "A recovery removes those servers, and discards the saved steps that only they held.")
+		fmt.Fprintln(stdout, "If cluster status reports a server without a usable record store, "+
+			"that shard also loses the steps that its lagging replicas lack.")
 		if *isDryRun {
 			return nil
 		}

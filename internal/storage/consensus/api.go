@@ -75,6 +75,8 @@ type Placement struct {
 	MayBootstrap bool
 	// AbandonedNodes never run again, so founding an epoch does not wait for them.
 	AbandonedNodes []uint64
+	// RecoveryCount grows each time an operator accepts the loss of entries, to continue without abandoned nodes.
+	RecoveryCount uint64
 	// PossibleHolders may have a replica, so founding an epoch waits for them. With Nodes they include every voter.
 	PossibleHolders []uint64
 	// IsFoundingDelayed holds until running holders of which the server has never heard have had time to reach it.

@@ -54,6 +54,10 @@ func hasMissedQuorum(history *pb.LogHistory, peer *pb.ReplicaStatus) bool {
 func (c *Core) abandonBranch(peer *peer) {
 	c.self.logger.Warn("a returned data directory has entries that this replica lacks; rebuilding the replica",
 		"peer", peer.nodeID)
+	c.supersedeReplica()
+}
+
+func (c *Core) supersedeReplica() {
 	c.leaveGroup()
 	c.isRemoved, c.isSuperseded = true, true
 }

@@ -45,6 +45,8 @@ type checkpointFetcher struct {
 	// source is kept across attempts, because only its files can be resumed.
 	source  *peer
 	fetched *Checkpoint
+	// hasReplacementFailed holds if the latest fetch has failed to repair or replace a lost state machine.
+	hasReplacementFailed bool
 }
 
 // DescribeLog returns the current term and the immutable history of the log.
@@ -56,6 +58,7 @@ func (c *Core) DescribeLog() (term uint64, history *pb.LogHistory) {
 // failed. A fetched checkpoint is later named by exactly one Task.
 func (c *Core) HandleFetched(checkpoint *Checkpoint) {
 	c.fetcher.fetched, c.fetcher.isFetching = checkpoint, checkpoint != nil
+	c.fetcher.hasReplacementFailed = checkpoint == nil && c.self.isStateLost
 }
 
 func (c *Core) handleSnapshotNotice(leader *peer, notice *raftpb.Message) {

@@ -102,7 +102,7 @@ func New(config Config) (*Core, error) {
 		self: self, sessions: c.sessions, memberView: c.memberView, handover: c.handover, isHeld: config.IsChangeHeld,
 		isVerified: config.IsVerified,
 	}
-	c.founding = &founding{self: self, sessions: c.sessions, memberView: c.memberView}
+	c.founding = &founding{self: self, sessions: c.sessions, memberView: c.memberView, fetcher: c.fetcher}
 	c.memberView.refresh()
 	c.startRaft()
 	return c, nil
@@ -129,6 +129,7 @@ func (c *Core) SetSchedulingDelay(delay time.Duration) {
 // SetPlacement gives the nodes toward which the shard moves.
 func (c *Core) SetPlacement(placement Placement) {
 	isFirst := !c.self.placement.isKnown() && placement.isKnown()
+	c.founding.observePlacement(placement)
 	c.self.placement, c.isReviewDue = placement, true
 	if isFirst {
 		c.election.scheduleCampaign()
@@ -288,6 +289,8 @@ func (c *Core) reviewMembership() {
 		c.drainReady()
 	}
 	switch step, epochID := c.founding.chooseStep(); step {
+	case giveUpLog:
+		c.giveUpLog()
 	case acceptProposal:
 		c.retireRaftID()
 		c.founding.acceptedEpochID = epochID

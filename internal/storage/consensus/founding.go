@@ -48,6 +48,7 @@ type founding struct {
 	self       *localReplica
 	sessions   *sessionTable
 	memberView *memberView
+	fetcher    *checkpointFetcher
 
 	// These are 0 or as in pb.ReplicaStatus.
 	founder, proposedEpochID, acceptedEpochID uint64
@@ -55,12 +56,15 @@ type founding struct {
 	earliestTick int
 	// waitReason is Role.WaitReason as of the latest chooseStep.
 	waitReason string
+	// isLossAccepted holds from a recovery until the replica has a leader or a state machine; see loststate.go.
+	isLossAccepted bool
 }
 
 type foundingStep int
 
 const (
 	noFoundingStep foundingStep = iota
+	giveUpLog
 	acceptProposal
 	appendFoundingEntry
 )
@@ -80,14 +84,18 @@ func (f *founding) describeState(status *pb.ReplicaStatus) {
 	}
 }
 
-// chooseStep performs steps 1 and 2, and returns step 3 or 4 for the Core to perform.
+// chooseStep performs steps 1 and 2, and returns step 3, step 4 or giveUpLog for the Core to perform.
 func (f *founding) chooseStep() (step foundingStep, epochID uint64) {
 	if f.self.leader != raft.None {
 		f.reset()
 	} else {
 		f.sessions.requireNodes(slices.Concat(f.memberView.listRequiredNodes(), f.self.placement.PossibleHolders))
 	}
+	f.isLossAccepted = f.isLossAccepted && f.self.isStateLost && f.self.leader == raft.None
 	f.waitReason = f.describeWait()
+	if f.mustGiveUpLog() {
+		return giveUpLog, 0
+	}
 	if founder := f.chooseFounder(); founder != f.founder {
 		f.founder = founder
 		f.sessions.announceStatus()
@@ -123,13 +131,14 @@ func (f *founding) listParticipants() (participants []*peer) {
 	return participants
 }
 
-// listMissingNodes returns the participants that are unresponsive or disagree on the desired nodes.
+// listMissingNodes returns the participants that are unresponsive or disagree on the desired nodes, in ascending order.
 func (f *founding) listMissingNodes() (nodeIDs []uint64) {
 	for _, peer := range f.listParticipants() {
 		if !f.sessions.isLive(peer) || !slices.Equal(peer.status.DesiredNodes, f.self.placement.Nodes) {
 			nodeIDs = append(nodeIDs, peer.nodeID)
 		}
 	}
+	slices.Sort(nodeIDs)
 	return nodeIDs
 }
 
@@ -218,8 +227,8 @@ func (f *founding) makeEntry(epochID uint64) (*raftpb.Entry, error) {
 // lacksGroup reports whether the replica can proceed only through a leader, or once its silent peers answer.
 func (f *founding) lacksGroup() bool {
 	self := f.self
-	return self.leader == raft.None && self.placement.isKnown() &&
-		(!self.isMember() || self.placement.isContradictedBy(self.log.getPosition()) && f.isElectable())
+	return self.leader == raft.None && self.placement.isKnown() && (!self.isMember() || f.isBlockedByLostState() ||
+		self.placement.isContradictedBy(self.log.getPosition()) && f.isElectable())
 }
 
 func (f *founding) describeWait() string {
@@ -227,17 +236,23 @@ func (f *founding) describeWait() string {
 	if !f.lacksGroup() || f.self.tick < peerTimeoutTicks || slices.ContainsFunc(f.sessions.peers, isLeader) {
 		return ""
 	}
+	if f.isBlockedByLostState() {
+		return f.describeLostState()
+	}
 	if missingNodes := f.listMissingNodes(); len(missingNodes) > 0 {
-		slices.Sort(missingNodes)
 		return fmt.Sprintf("a replica is empty, damaged or restored, and waits for servers %v, which may hold its "+
-			"latest steps; start them, or only if their disks are lost, start them on empty directories or run "+
-			"`outstep cluster recover %s`", missingNodes, strings.Trim(fmt.Sprint(missingNodes), "[]"))
+			"latest steps; start them, or only if their disks are lost, start them on empty directories or run %s",
+			missingNodes, formatRecoverCommand(missingNodes))
 	}
 	if f.hasOnlyCopy() {
 		return fmt.Sprintf("only the damaged replica on server %d has the latest steps; start a server that has them, "+
 			"or to give them up, move that shard's directory away and restart server %[1]d", f.self.nodeID)
 	}
 	return ""
+}
+
+func formatRecoverCommand(nodeIDs []uint64) string {
+	return "`outstep cluster recover " + strings.Trim(fmt.Sprint(nodeIDs), "[]") + "`"
 }
 
 // logWaitReason periodically explains why a replica without a Raft group cannot proceed.

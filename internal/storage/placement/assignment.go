@@ -65,6 +65,7 @@ func (c *Core) assignReplicas(replicas map[int]Replica) (placements map[int]cons
 		hasExisted := shard.Version > 0 || slices.Contains(c.bootstrappedShards, int32(index))
 		placements[index] = consensus.Placement{
 			Nodes: shard.NodeIds, MayBootstrap: hasAllReports && !hasExisted, AbandonedNodes: removedIDs,
+			RecoveryCount:     c.clusterMap.RecoveryCount,
 			PossibleHolders:   c.listPossibleHolders(index, unmappedIDs),
 			IsFoundingDelayed: hasExisted && c.uptime < c.config.FoundingDelay,
 			WitnessedCommit:   c.evidence.commits[clusterShard{c.clusterMap.ClusterId, index}],

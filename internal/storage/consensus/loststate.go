@@ -1,0 +1,64 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// The greatest log can belong to a replica that has lost its state machine, and begin after the end of every other.
+// That replica cannot lead, and no other may. The entries in between are only in the lost state machine and on absent
+// disks, either of which may return. So the shard waits until an operator gives those entries up.
+
+// isBlockedByLostState reports whether the shard has no leader, this replica has failed to replace its state machine,
+// and each live peer that has one is too old both to supply a checkpoint and to get this replica's vote.
+func (f *founding) isBlockedByLostState() bool {
+	self := f.self
+	if !self.isStateLost || self.leader != raft.None || !f.fetcher.hasReplacementFailed || f.fetcher.fetched != nil ||
+		f.hasOnlyCopy() {
+		return false
+	}
+	hasStateMachine := func(peer *peer) bool { return f.sessions.isLive(peer) && peer.status.AppliedIndex > 0 }
+	isSufficient := func(peer *peer) bool {
+		return hasStateMachine(peer) && (peer.status.IsLeader || peer.status.AppliedIndex >= self.log.truncatedIndex ||
+			!peer.getPosition().isBefore(self.log.getPosition()))
+	}
+	return slices.ContainsFunc(f.sessions.peers, hasStateMachine) &&
+		!slices.ContainsFunc(f.sessions.peers, isSufficient)
+}
+
+func (f *founding) describeLostState() string {
+	reason := fmt.Sprintf("server %d has the latest log but no usable record store, and the other running replicas "+
+		"lag too far to replace it; ", f.self.nodeID)
+	if missingNodes := f.listMissingNodes(); len(missingNodes) > 0 {
+		return reason + fmt.Sprintf("start servers %v, or only if their disks are lost, give up the steps that the "+
+			"lagging replicas lack with %s", missingNodes, formatRecoverCommand(missingNodes))
+	}
+	return reason + fmt.Sprintf("to give up the steps that they lack, stop server %d, move that shard's directory "+
+		"away and restart it", f.self.nodeID)
+}
+
+// observePlacement precedes the change to next. A recovery gives up a log only if the replica was reporting its wait at
+// that time. The operator of an earlier recovery has not accepted this loss.
+func (f *founding) observePlacement(next Placement) {
+	if next.RecoveryCount > f.self.placement.RecoveryCount && f.waitReason != "" && f.isBlockedByLostState() {
+		f.isLossAccepted = true
+	}
+}
+
+// mustGiveUpLog excludes a peer whose log reaches this one, since that may yet supply a checkpoint.
+func (f *founding) mustGiveUpLog() bool {
+	reachesLog := func(peer *peer) bool {
+		return f.sessions.isLive(peer) && peer.status.LastIndex >= f.self.log.truncatedIndex
+	}
+	return f.isLossAccepted && f.isBlockedByLostState() && len(f.listMissingNodes()) == 0 &&
+		!slices.ContainsFunc(f.sessions.peers, reachesLog)
+}
+
+// giveUpLog has the effect of a lost disk on the shard, but the driver keeps the files.
+func (c *Core) giveUpLog() {
+	c.self.logger.Warn("a recovery has given up the entries that the other replicas lack; rebuilding the replica",
+		"last_index", c.self.log.lastIndex)
+	c.supersedeReplica()
+}
