@@ -41,6 +41,21 @@ and `A)` for the agent `a0000`. A heading directly above a known label must now 
 id (`TestReply_AcceptedLabelHidesNoEarlierOne`).
 
 The next model tester found that this rule missed bold headings, took `Position:` above a line of numbers for one, refused `## Day 3`, and took
-quadratic time. It now reads at most eight stacked labels. A plain line such as `Draft`, or a heading further up, is still missed.
+quadratic time. It now reads at most eight stacked labels.
 A third tester got a draft saved across a list marker, and two bold fields on one line refused; both are corrected. A harmless bold heading
 such as `**Thinking**` directly above the label now costs a retry.
+
+**Headings further up.** `__Draft__`, a plain `Draft` or `Option 1` line, and a heading above a number or above other lines still hid a draft.
+`label_test.go` now has the replies of all model testers, 43 to refuse and 26 to accept. Two general rules without a word list were tried first.
+
+| Rule | Drafts saved | Ordinary replies refused |
+| --- | --- | --- |
+| Only a heading directly above a known label counts | 17 | 0 |
+| Every short line above a known label must be known | 5 | 11 |
+| Every short heading in the reply must be known | 7 | 18 |
+| **The first rule, and headings that are known to name a draft** | 0 | 0 |
+
+`Thought:`, `## Reasoning` and `Plan:` have the same form as `Entwurf:`, so only a list can tell them apart. A line that only names a draft, in one
+of ten languages, now covers everything up to a label such as `Final answer:`. A line such as `Option 1` covers only the fields below it, since ordinary
+reasoning lists options too. The new rule only adds refusals. A reply with a section `Draft` and then a plain `Action:` costs a retry.
+A distant heading with any other word is still missed, so `TestADraftIsRefusedSomeLinesBelowAHeadingInAnUnlistedLanguage` is expected to fail.

@@ -10,6 +10,11 @@ import (
 
 func TestADraftIsRefusedSomeLinesBelowItsHeading(t *testing.T) {
 	_, err := parseReply("Draft:\nThought: hungry\nAction: "+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3})
+	require.Error(t, err)
+}
+
+func TestADraftIsRefusedSomeLinesBelowAHeadingInAnUnlistedLanguage(t *testing.T) {
+	_, err := parseReply("Luonnos:\nAjatus: nälkä\nAction: "+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3})
 	require.Error(knownbug.ExpectFailure(t), err)
 }
 

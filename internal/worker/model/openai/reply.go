@@ -180,8 +180,7 @@ func checkProse(before, after string, format replyFormat) error {
 	removeMarkup := func(text string) string {
 		return fencePattern.ReplaceAllString(tagPattern.ReplaceAllString(text, "\n"), "")
 	}
-	hasUnknownLabel := format.revision >= 3 &&
-		endsWithUnknownLabel(removeMarkup(openingFencePattern.ReplaceAllString(before, "")), format.agentID)
+	leadIn := removeMarkup(openingFencePattern.ReplaceAllString(before, ""))
 	before, after = removeMarkup(before), removeMarkup(after)
 	for _, key := range keyPattern.FindAllStringSubmatch(before+"\n"+after, -1) {
 		if format.hasKey(strings.ToLower(key[2])) {
@@ -196,7 +195,7 @@ func checkProse(before, after string, format replyFormat) error {
 			withdrawalPattern.MatchString(after)) {
 		return errors.New("the text around the JSON object suggests a draft; reply with only the final action")
 	}
-	if hasUnknownLabel {
+	if format.revision >= 3 && (endsWithUnknownLabel(leadIn, format.agentID) || endsInDraftSection(leadIn)) {
 		return errors.New("the JSON object has a label, which may mark a draft; reply with the final action, unlabeled")
 	}
 	if continuationPattern.MatchString(after) || lastWordPattern.MatchString(before) && wordPattern.MatchString(after) {

@@ -1,0 +1,56 @@
+package openai
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// checkLabeledReplies takes replies in which @ stands for the object.
+func checkLabeledReplies(t *testing.T, isAccepted bool, replies ...string) {
+	for _, reply := range replies {
+		content := strings.Replace(reply, "@", `{"say":"hi"}`, 1)
+		_, err := parseReply(content, replyFormat{rules: testRules, revision: 3, agentID: "a0000"})
+		assert.Equal(t, isAccepted, err == nil, "%q: %v", reply, err)
+	}
+}
+
+func TestReply_ObjectUnderADraftHeadingIsRefused(t *testing.T) {
+	checkLabeledReplies(t, false,
+		// The label directly precedes the object.
+		"Entwurf:\n> @", "Entwurf:\n- @", "Entwurf:\n1. @", "Entwurf\n---\n@", "Draft:\n> @", "**Draft**\n@",
+		"Choice A:\n@\nChoice B is to stay silent. I take B.", "Solution 1:\n@", "Action 1:\n@", "Possible action:\n@",
+		"The format is:\n@\nI have nothing to say this turn.", "Response format:\n@", "a0007 says:\n@",
+		"Agent 7 chose:\n@\nI stay silent.",
+		// A label of the answer stands in between.
+		"Draft:\nStep 1: @", "Draft:\nNext action: @", "Draft:\nAction: @", "Draft:\na) @", "Possible actions:\n- A: @",
+		"Options:\nA) @\nB) Stay silent.\nI take B.", "**Draft**\nAction: @", "**Option 1**\nAction: @",
+		"### Option 1\nAction: @", "Draft:\n1.\nAction: @", "Options:\n1)\nAction: @", "Draft:\n...\nAction: @",
+		"Draft:\n+\nAction: @", "__Draft__\nAction: @", "__Luonnos__\nAction: @", "### Option\n1\nAction: @",
+		"Draft:\n1\nAction: @", "Option 1\nAction: @", "Candidate B\nAction: @", "Draft\nNext action: @",
+		"Entwurf\nAktion: @", "Draft\r\nAction: @",
+		// The heading is further up.
+		"Draft:\nThought: hungry\nAction: @", "## First draft\n\nI am hungry.\n\n```json\n@\n```",
+		"Bo is near.\n\n**Option 2**\n\nThought: hungry\nAction:\n```json\n@\n```", "Черновик:\nЯ голоден.\n@",
+		"草稿：\n我饿了。\n@", "Draft:\nThought: my final errand is bread\nAction: @",
+		"Final answer:\nI wait.\nDraft 2:\nI greet Bo.\n@", "Draft (not final):\nThought: hungry\nAction: @",
+	)
+}
+
+func TestReply_ObjectAfterOrdinaryReasoningIsAccepted(t *testing.T) {
+	checkLabeledReplies(t, true,
+		"Position:\n(3, 4)\nAction: @", "Time:\n08:00\nAction: @", "Age:\n42\nAction: @", "## Day 3\nAction: @",
+		"**Location:** **Cafe**\n**Action:** @", "**Mood:** **happy**\nAction: @", "Hungry\nAction: @",
+		"__Mood:__ __happy__\nAction: @", "Thought:\nI am hungry.\nAction: @",
+		"## Reasoning\n\nBo is near.\n\n## Action\n\n```json\n@\n```", "Plan:\n- Look around\n- Greet Bo\nAction: @",
+		"Gedanke:\nIch habe Hunger.\nAktion: @", "Menu:\n- draft beer\n- bread\nAction: @",
+		"Options:\n1. Go home.\n2. Greet Bo.\nAction: @", "Option 1: go home\nOption 2: greet Bo\nAction: @",
+		"Best option:\nI greet Bo.\nAction: @", "Option 1:\nGo home.\n\nOption 2:\nGreet Bo.\n\nDecision: @",
+		"Option 1:\nGo home.\nOption 2:\nGreet Bo.\nI choose the second.\nAction: @",
+		"Draft:\nI could wave.\n\nFinal answer: @", "## Draft\nI could wave.\n## Final\n@",
+		"Draft:\nI could wave.\nHere is my final action:\n@", "Draft:\nI could wave.\nRevised action: @",
+		"Entwurf:\nIch winke.\nEndgültige Antwort: @", "草稿：\n我饿了。\n最终答案：@", "Final draft\nAction: @",
+		"<think>\nDraft:\nI could wave.\n</think>\n@",
+	)
+}
