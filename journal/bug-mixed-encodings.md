@@ -16,10 +16,21 @@ Counting only after the first line feed missed a row before a blank line, as ano
 **A missed row.** A model tester of the clients appended a row to a file that ended in 上阳, and lost that agent. The check took the first byte of 上 for the
 line feed, and found no valid UTF-8 after it. It now tries each character boundary, and refuses every UTF-16 file of odd length.
 
-**Remaining.** In a file of one column, an appended row of even length without a final line break is also valid UTF-16, and no delimiter tells the two apart.
-Of 1,874 random mixed files, 68 are accepted, down from 150. All have one column, and some are UTF-8 files with a UTF-16 row.
-`TestUTF8RowThatSpellsUTF16TextIsRefusedInAFileOfOneColumn` is expected to fail.
-So is `TestUTF16RowThatSpellsUTF8TextIsRefusedInAFileOfOneColumn`. Its zero bytes would reveal that row, but no fix was tried.
+**One column.** An appended row of even length without a final line break is also valid UTF-16, and no delimiter tells the two apart. Such a file is
+now refused if all that follows its last Latin character or line break is UTF-8 text, or if a UTF-8 line break and a longer row follow any character.
+A UTF-8 file of one column is refused if it has a byte below 9, as every UTF-16 letter from Latin to Arabic does. Each cell counts 2,000 random files.
+
+| Ids | UTF-8 row accepted, before and after | UTF-16 row accepted | Valid UTF-16 file without a final line break refused |
+| --- | --- | --- | --- |
+| Latin | 508, 0 | 896, 0 | 0, 0 |
+| Cyrillic | 642, 43 | 1,118, 0 | 123, 115 |
+| Chinese | 602, 55 | 477, 21 | 5, 92 |
+| Hiragana | 592, 37 | 691, 80 | 21, 698 |
+
+The last column is the cost, and a final line break avoids it. `TestFileOfOneColumnIsRefusedOnlyInTwoEncodings` covers the rule.
+
+**Remaining.** A file with ids that are not Latin can have the same bytes as a valid one. `上阳` with the appended row `Nwm` is the id `上阳上海`, and
+some Chinese ids in UTF-16 are ASCII text. `TestShortUTF8RowAfterAnUnterminatedChineseIDIsRefused` is expected to fail.
 
 A file whose last characters spell a complete row, such as two columns that end in 上本町, is byte for byte a file with an appended row. It is refused, with
 the advice to end it with a line break. `TestUTF16TextThatSpellsACompleteUTF8RowIsAccepted` is expected to fail.

@@ -71,7 +71,7 @@ func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter r
 		if err := scanner.readRow(line, cells, visit); err != nil {
 			return locateError(path, line, err)
 		}
-		lines.encoding.delimiterCount = len(scanner.names) - 1
+		lines.encoding.delimiterCount, lines.encoding.hasOneColumn = len(scanner.names)-1, len(scanner.names) == 1
 	}
 }
 

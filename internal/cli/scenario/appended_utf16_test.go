@@ -5,12 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
-
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestUTF16RowThatSpellsUTF8TextIsRefusedInAFileOfOneColumn(t *testing.T) {
 	row, err := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String("bob")
 	require.NoError(t, err)
-	require.Error(knownbug.ExpectFailure(t), scanCSVText("id\nada\n"+row))
+	require.Error(t, scanCSVText("id\nada\n"+row))
 }

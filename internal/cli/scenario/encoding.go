@@ -18,6 +18,8 @@ var (
 	utf16RowPattern = regexp.MustCompile(`\0[\n,;\t|]\0|\n\0$`)
 	// utf8LinePattern matches CRLF, or a whole line of several ASCII cells.
 	utf8LinePattern = regexp.MustCompile(`\r\n|\n[ -~]+[,;\t|][\t -~]+\n`)
+	// controlPattern matches a byte that is in no id, but in each UTF-16 letter of scripts such as Cyrillic.
+	controlPattern = regexp.MustCompile(`[\x01-\x09\x0b\x0c\x0e-\x1f]`)
 )
 
 // encodingChecker fails at the end of a file to which rows were appended in the other supported encoding.
@@ -26,9 +28,10 @@ type encodingChecker struct {
 	// head has the first two bytes, and tail the last tailBytes.
 	head, tail []byte
 	totalBytes int
-	// A complete row has at least delimiterCount of delimiter. The CSV scanner sets both from its header.
+	// A complete row has at least delimiterCount of delimiter. The CSV scanner sets these from its header.
 	delimiter      string
 	delimiterCount int
+	hasOneColumn   bool
 }
 
 func (checker *encodingChecker) Read(buffer []byte) (int, error) {
@@ -45,10 +48,12 @@ func (checker *encodingChecker) Read(buffer []byte) (int, error) {
 
 func (checker *encodingChecker) isMixed() bool {
 	if mark := string(checker.head); mark != "\xff\xfe" && mark != "\xfe\xff" {
-		return utf16RowPattern.Match(checker.tail)
+		isHighByte := func(character rune) bool { return character < '\t' } // of a UTF-16 letter from Latin to Arabic
+		return utf16RowPattern.Match(checker.tail) ||
+			checker.hasOneColumn && bytes.ContainsFunc(checker.tail, isHighByte)
 	}
 	end := checker.tail[bytes.LastIndexByte(checker.tail, 0)+1:]
-	if checker.totalBytes%2 == 1 || checker.hasAppendedRow(end) {
+	if checker.totalBytes%2 == 1 || checker.hasAppendedRow(end) || checker.hasOneColumn && hasAppendedID(end) {
 		return true
 	}
 	_, lastLines, _ := bytes.Cut(end, []byte("\n")) // tail can begin inside a character
@@ -62,6 +67,19 @@ func (checker *encodingChecker) isMixed() bool {
 	rows := end[len(end)%2:] // without the second byte of a character
 	return (len(lastLines) > 0 || utf8.Valid(rows)) &&
 		bytes.Count(rows, []byte(checker.delimiter)) >= checker.delimiterCount
+}
+
+// hasAppendedID is hasAppendedRow for a file of one column, where no delimiter is evidence. The UTF-8 text must either
+// be all of end, or begin with a line break and be longer than two UTF-16 characters.
+func hasAppendedID(end []byte) bool {
+	end = end[len(end)%2:]
+	for rows := end; len(rows) > 0; rows = rows[2:] {
+		isCandidate := len(rows) == len(end) || len(rows) > 4 && (rows[0] == '\n' || rows[0] == '\r')
+		if isCandidate && utf8.Valid(rows) && !controlPattern.Match(rows) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasAppendedRow reports whether a UTF-8 line break and a complete row of several cells follow any character of end,

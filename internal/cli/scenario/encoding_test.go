@@ -57,3 +57,24 @@ func TestUTF16TextThatAlsoSpellsAUTF8RowIsAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestFileOfOneColumnIsRefusedOnlyInTwoEncodings(t *testing.T) {
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		encodeText := func(text string) string {
+			encoded, _ := unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text)
+			return encoded
+		}
+		for _, text := range []string{
+			encodeText("\ufeffid\nada") + "\nbob", encodeText("\ufeffid\r\nada") + "\r\nbo",
+			encodeText("\ufeffid\nada\n") + "anna", encodeText("\ufeffid\nada\n") + "zoë",
+			encodeText("\ufeffid\n上阳") + "\nclara", "id\nada\n" + encodeText("bob"),
+			"id\nada\n" + encodeText("Иван"),
+		} {
+			assert.ErrorIs(t, scanCSVText(text), errMixedEncodings, "%q", text)
+		}
+		for _, lastRow := range []string{"bob", "zoë", "Иван", "Ελένη", "محمد", "Miloš", "さくら", "김민준", "山上\n"} {
+			assert.NoError(t, scanCSVText(encodeText("\ufeffid\nada\n"+lastRow)), lastRow)
+			assert.NoError(t, scanCSVText("id\nada\n"+lastRow), lastRow)
+		}
+	}
+}

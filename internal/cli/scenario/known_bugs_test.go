@@ -18,5 +18,12 @@ func TestUTF16TextThatSpellsACompleteUTF8RowIsAccepted(t *testing.T) {
 func TestUTF8RowThatSpellsUTF16TextIsRefusedInAFileOfOneColumn(t *testing.T) {
 	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id\nada")
 	require.NoError(t, err)
-	require.ErrorIs(knownbug.ExpectFailure(t), scanCSVText(encoded+"\nbob"), errMixedEncodings)
+	require.ErrorIs(t, scanCSVText(encoded+"\nbob"), errMixedEncodings)
+}
+
+// The file has the same bytes as one whose only id is 上阳上海.
+func TestShortUTF8RowAfterAnUnterminatedChineseIDIsRefused(t *testing.T) {
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id\n上阳")
+	require.NoError(t, err)
+	require.ErrorIs(knownbug.ExpectFailure(t), scanCSVText(encoded+"\nNwm"), errMixedEncodings)
 }
