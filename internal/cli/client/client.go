@@ -135,7 +135,9 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 	}
 	for remaining, restartCount := listRemaining(), 0; ; {
 		server := remaining[0]
-		err := client.sendConditionalAttempt(ctx, server, request, inactivityTimeout)
+		// Each server gets one attempt even after the deadline, but no longer one than the first.
+		attemptTimeout := min(inactivityTimeout, max(client.inactivityTimeout, time.Until(deadline)))
+		err := client.sendConditionalAttempt(ctx, server, request, attemptTimeout)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}

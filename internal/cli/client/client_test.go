@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,6 +68,15 @@ func TestTimeoutNamesTheFailureOfEachServer(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.ErrorContains(t, err, client.getServers()[0]+": unexpected response with status 404")
 	require.ErrorContains(t, err, client.getServers()[1]+": refused as unavailable")
+}
+
+func TestAttemptsAfterTheTimeoutGetNoLonger(t *testing.T) {
+	client := newTestClient(t, serveNothing, serveNothing, serveNothing)
+	client.Timeout, client.inactivityTimeout = 0, 20*time.Millisecond
+	_, err := client.GetCluster(t.Context())
+	for _, server := range client.getServers() {
+		require.ErrorContains(t, err, server+": the server stopped responding for 20ms")
+	}
 }
 
 func TestTheTokenIsNeverSentUnencryptedOffLoopback(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -47,8 +48,10 @@ func (handler *handler) serveRestore(writer http.ResponseWriter, request *http.R
 		if err != nil {
 			return err
 		}
-		return runWithInterimResponses(writer, request, nil, func() (err error) {
-			response, err = forwardBackup(request.Context(), coordinator, first, file)
+		var frameCount atomic.Int64
+		isAdvancing := func() bool { return handler.isSubmissionAdvancing(max(frameCount.Load(), 1)) }
+		return runWithInterimResponses(writer, request, isAdvancing, func() (err error) {
+			response, err = forwardBackup(request.Context(), coordinator, first, file, &frameCount)
 			return err
 		})
 	})
@@ -64,6 +67,7 @@ func (handler *handler) serveRestore(writer http.ResponseWriter, request *http.R
 // forwardBackup closes the stream only after the end of an intact file. Otherwise it cancels it, which drops the run.
 func forwardBackup(
 	ctx context.Context, coordinator rpc.CoordinatorServiceClient, first *pb.RestoreRequest, file *backupfile.Reader,
+	frameCount *atomic.Int64,
 ) (*pb.SubmitResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -71,6 +75,7 @@ func forwardBackup(
 	for request := first; err == nil; request = (&pb.RestoreRequest{}) {
 		request.Payload, err = file.ReadPayload()
 		if err == nil {
+			frameCount.Add(1)
 			err = stream.Send(request) // io.EOF if the coordinator has already responded
 		}
 	}

@@ -17,8 +17,8 @@ func (handler *handler) serveRewind(writer http.ResponseWriter, request *http.Re
 		return newError(api.CodeInvalidArgument, "dry_run must be true or false, got %.20q", dryRun)
 	}
 	var response *pb.RewindResponse
-	// The coordinator loads the run before it answers.
-	err := runWithInterimResponses(writer, request, nil, func() error {
+	// The coordinator loads the run before it answers. While a shard is down, the client's timeout must apply.
+	err := runWithInterimResponses(writer, request, handler.hasAllLeaders, func() error {
 		return handler.forwardControl(request, func(ctx context.Context, condition *pb.ControlCondition) (err error) {
 			rewind := &pb.RewindRequest{RunUid: run.GetUid(), DryRun: dryRun == "true", Condition: condition}
 			response, err = callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.Rewind, rewind, controlTimeout)

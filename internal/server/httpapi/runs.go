@@ -163,9 +163,12 @@ func (handler *handler) isSubmissionAdvancing(frameCount int64) bool {
 	if frameCount == 0 { // The first read may write "100 Continue", so it must precede the interim responses.
 		return false
 	}
+	return frameCount > submission.MaxSmallRequestCount || handler.hasAllLeaders()
+}
+
+func (handler *handler) hasAllLeaders() bool {
 	lacksLeader := func(route *pb.ShardRoute) bool { return route.GetLeader() == 0 }
-	return frameCount > submission.MaxSmallRequestCount ||
-		!slices.ContainsFunc(handler.Cluster.GetRouting().GetShards(), lacksLeader)
+	return !slices.ContainsFunc(handler.Cluster.GetRouting().GetShards(), lacksLeader)
 }
 
 func convertSubmission(response *pb.SubmitResponse) api.Submission {
