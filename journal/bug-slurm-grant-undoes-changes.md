@@ -25,3 +25,7 @@ coordinator to store the grant apart from the budget, which was not attempted.
 **A removed budget returned** if another remained, as a model tester of that change found, because `--set` merges with the scenario. A grant
 now sets each removed budget to `null` (`TestTheSlurmScriptKeepsTheRemovalOfOneOfTwoBudgets`). A `null` for all of `model.budget` would
 also drop, without a refusal, one that an earlier job's operator added.
+
+**Grants were refused** after an operator had removed a budget and its `max_usage_per_call`, as a model tester saw once. The command validated the
+scenario's maximum against the remaining budgets, although `--budget-only` ignores it. A grant now sets the scenario's maxima to `null`, and the run
+keeps its own (`TestTheSlurmScriptGrantsAfterTheRemovalOfABudgetAndItsMaximum` and `TestAGrantOfTheSlurmScriptKeepsTheMaximumOfACall`).

@@ -36,6 +36,7 @@ summary=$(outstep submit "$scenario" --run-id "$run_id" --check "--existing=$is_
 budgets=$(read_amounts budget <<<"$summary")
 scenario_budgets=$budgets
 origin=$(read_field origin <<<"$summary")
+[[ $origin != "$run_id" ]] || origin="" # A fork of an earlier release names itself once its origin is gone.
 if [[ -n $origin && ! -e $origin.backup ]] && ! $is_existing; then
 	echo "$scenario forks the run $origin, so $PWD needs its backup, $origin.backup" >&2
 	exit 2
@@ -261,6 +262,9 @@ submit_run() {
 	run_command submit "$scenario" --run-id "$run_id" "${@:2}" ${members:+--set "model.budget={${members//$'\n'/, }}"}
 }
 
+# submit_budgets keeps the run's other settings. The scenario's maxima may not suit an operator's budgets.
+submit_budgets() { submit_run "$1" --budget-only --set model.max_usage_per_call=null; }
+
 # submit_with_ancestor also restores the earlier ancestor that a fork of a fork may need. Only a refusal names it.
 submit_with_ancestor() {
 	local output ancestor exit_status=0
@@ -303,7 +307,7 @@ grant_limits() {
 	status=$(run_command status "$run_id" --json) || return
 	! adopt_budgets || return 0
 	known_limits+=$'\n'$limits
-	submit_run "$limits" --budget-only && known_limits=$limits
+	submit_budgets "$limits" && known_limits=$limits
 }
 
 # raise_limits adds a part to each limit of which less than half a part remains, or that has paused the run.
@@ -413,7 +417,7 @@ follow_run
 wait_for_calls
 status=$(run_command status "$run_id" --json) && adopt_budgets || true
 available=$(compute_amounts available) # The backup has the whole budgets.
-[[ $limits == "$available" ]] || submit_run "$available" --budget-only || true
+[[ $limits == "$available" ]] || submit_budgets "$available" || true
 write_backup
 status=$(run_command status "$run_id" --json)
 record_spending 'lost + usage'

@@ -217,6 +217,34 @@ func TestTheSlurmScriptKeepsTheRemovalOfOneOfTwoBudgets(t *testing.T) {
 	require.Equal(t, map[string]float64{"calls": 200000}, site.readBackupModel().GetBudget())
 }
 
+func TestTheSlurmScriptGrantsAfterTheRemovalOfABudgetAndItsMaximum(t *testing.T) {
+	site := newSlurmSite(t)
+	site.variables = []string{"BUDGET_PARTS=2"}
+	model, release := startHoldingModel(t, 1)
+	scenarioPath := editScenario(t, model.writeScenario(t, 1, buildAgentLines(1)...),
+		"kind: http", "kind: http\n  budget: {usd: 200000, tokens: 4000}\n  max_usage_per_call: {tokens: 10}")
+	job := site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 1)
+	site.runInJob("submit " + scenarioPath +
+		" --run-id town --set model.budget.tokens=null --set model.max_usage_per_call=null")
+	close(release)
+	job.requireExit(0)
+	require.Equal(t, map[string]float64{"usd": 200000}, site.readBackupModel().GetBudget())
+}
+
+func TestAGrantOfTheSlurmScriptKeepsTheMaximumOfACall(t *testing.T) {
+	site := newSlurmSite(t)
+	site.variables = []string{"BUDGET_PARTS=2"}
+	model, release := startHoldingModel(t, 1)
+	close(release)
+	scenarioPath := editScenario(t, model.writeScenario(t, 1, buildAgentLines(1)...),
+		"kind: http", "kind: http\n  budget: {tokens: 4000}\n  max_usage_per_call: {tokens: 10}")
+	site.startJob(scenarioPath, "town").requireExit(0)
+	saved := site.readBackupModel()
+	require.Equal(t, map[string]float64{"tokens": 4000}, saved.GetBudget())
+	require.Equal(t, map[string]float64{"tokens": 10}, saved.GetMaxUsagePerCall())
+}
+
 func TestTheSlurmScriptKeepsABudgetThatWasLoweredToItsGrant(t *testing.T) {
 	site := newSlurmSite(t)
 	site.variables = []string{"BUDGET_PARTS=2"}
