@@ -11,10 +11,10 @@ continued, and was paid for. Conversely, the unchanged scenario was refused once
 it reads the named run, so that servers compare the states, and refuses if that run lacks the step.
 
 An older fork records its origin at the first resubmission that reads it. If that origin is already gone, nothing can tell which run it
-was. The fork then continues as before, and the command says what it could not compare. Refusing would strand every fork whose origin was deleted.
-At step 0 the run is more likely no fork at all, so that is refused, and the message names the override that continues the run.
+was. The command refuses that, and names the override that continues the run from its own copy, `--set from.run=ID`. At first it continued with a notice
+above step 0, in the belief that a refusal would strand such forks, but the override works at every step. The Slurm script accepts such a scenario too.
 
-**Cost.** An optional field in the spec, on which no record depends.
+**Cost.** An optional field in the spec, on which no record depends. An older fork whose origin is gone needs the override.
 
 **Test.** `TestAnExistingForkAcceptsOnlyItsOwnOriginAndEdits`.
 

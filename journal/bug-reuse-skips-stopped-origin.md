@@ -12,6 +12,9 @@ and `outstep run` paused an interrupted one only after it had submitted the fork
 which holds whether or not a shard was rolled back. Checking the cut as a backup does would read the whole run. The bound is stricter than the scheduler's,
 so calls near a lagging agent, or while one has declared travel, remain misses.
 
+A call whose neighbors fill `max_neighbors` now uses the distance of the farthest one instead of the radius, since no state beyond it can displace one
+(`TestReuseCopiesStepsNearALaggardOfACanceledOrigin` and `TestAnAbsentStateMattersOnlyIfItMayDisplaceANeighbor`). That was not extended to steps with rooms or follows.
+
 **Still open.** The origin's model change ends reuse even for earlier steps. A resubmission now says so. Copying up to the change's `min_step` is unsafe,
 since a rollback can make the new model compute those steps again.
 
@@ -20,4 +23,4 @@ since a rollback can make the new model compute those steps again.
 **Tests.** `TestAForkReusesTheLeadingStepsOfACanceledOrigin`, `TestAForkReusesTheLeadingStepsOfAnInterruptedOrigin`,
 `TestACallOfACanceledOriginIsAMissIfALostStepMayHaveBeenItsNeighbor` and `TestAResubmissionReportsThatTheOriginsModelChangeHasEndedReuse`.
 
-`TestReuseDoesNotEndSilentlyAtTheOriginsModelChange` and `TestReuseCopiesStepsNearALaggardOfACanceledOrigin` are expected to fail.
+`TestReuseDoesNotEndSilentlyAtTheOriginsModelChange` and `TestReuseCopiesStepsNearALaggardOfACanceledOriginWithRooms` are expected to fail.

@@ -110,12 +110,13 @@ func (submission *submission) findSnapshotSource(
 			}
 		}
 		return origin, isNew, nil
-	case hasCopy && saved == nil && from.Step == 0 && savedSpec.GetReusedRun() == "":
-		return nil, false, newInputError("run %q exists, and nothing shows that it is a fork of %q, whose step 0 is "+
-			"gone; use another run id, or continue that run with --set from.run=%[1]s", existing.ID, from.Run)
-	case hasCopy && saved == nil:
+	case hasCopy && saved == nil && savedSpec.GetReusedRun() == "":
+		return nil, false, newInputError("run %q exists, and nothing shows that it is a fork of %q, whose step %d is "+
+			"gone; use another run id, or continue that run with --set from.run=%[1]s",
+			existing.ID, from.Run, from.Step)
+	case hasCopy && saved == nil: // Servers compare from.run with the reused run, so it cannot be overridden.
 		submission.command.PrintErrf("Run %q continues from its own step %d. It has not recorded its origin, "+
-			"so from.run and from.edits cannot be compared.\n", existing.ID, from.Step)
+			"so from.edits cannot be compared.\n", existing.ID, from.Step)
 		return existing, false, nil
 	case hasCopy && saved.GetRun() == from.Run:
 		return nil, false, newInputError("run %q exists with a different scenario: "+

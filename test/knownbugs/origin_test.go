@@ -16,11 +16,11 @@ import (
 	"outstep/test/fixtures/knownbug"
 )
 
-// Agents a1 and a2 are within the radius of a0, but max_neighbors lets them advance without it.
-func TestReuseCopiesStepsNearALaggardOfACanceledOrigin(t *testing.T) {
+// countUnreusedSteps forks a canceled run in which a1 and a2 have finished within the radius of a0, which lags.
+func countUnreusedSteps(t *testing.T, agentKeys object) float64 {
 	const stepCount = 3
 	c, model := startCluster(t), startModelWithLaggard(t, nil, respondRandomly)
-	agents := buildAgents(3, object{"x": 50})
+	agents := buildAgents(3, agentKeys)
 	agents[0]["x"] = 0
 	rules, settings := object{"radius": 100, "max_neighbors": 1}, model.buildHTTPSettings(nil)
 	c.submitRun("town", buildScenario(agents, stepCount, settings).mergeKeys(rules))
@@ -29,7 +29,17 @@ func TestReuseCopiesStepsNearALaggardOfACanceledOrigin(t *testing.T) {
 	origin := object{"run": "town", "step": 0, "reuse": true}
 	c.completeRun("fork", buildFork(origin, stepCount, settings).mergeKeys(rules))
 	status := decodeJSON[object](t, c.runCommand("status", "fork", "--json"))
-	require.EqualValues(knownbug.ExpectFailure(t), 2*stepCount, status["reused_steps"])
+	reusedCount, _ := status["reused_steps"].(float64)
+	return 2*stepCount - reusedCount
+}
+
+func TestReuseCopiesStepsNearALaggardOfACanceledOrigin(t *testing.T) {
+	require.Zero(t, countUnreusedSteps(t, object{"x": 50}))
+}
+
+func TestReuseCopiesStepsNearALaggardOfACanceledOriginWithRooms(t *testing.T) {
+	count := countUnreusedSteps(t, object{"x": 50, "room": "cellar"})
+	require.Zero(knownbug.ExpectFailure(t), count)
 }
 
 // removeOrigin gives a backup's run the spec that an earlier release stored for a fork.
@@ -55,16 +65,36 @@ func removeOrigin(t *testing.T, path string) {
 	require.NoError(t, os.WriteFile(path, output.Bytes(), 0o600))
 }
 
-func TestForkOfAnEarlierReleaseRefusesAnotherOrigin(t *testing.T) {
+// startWithEarlierFork returns a cluster whose only run is an edited fork that has not recorded its origin.
+func startWithEarlierFork(t *testing.T, hasReuse bool) *testCluster {
 	c := startCluster(t)
 	settings := startModel(t, respondRandomly).buildHTTPSettings(nil)
-	c.completeRun("town", buildScenario(buildAgents(1, nil), 1, settings))
-	c.completeRun("fork", buildFork(object{"run": "town", "step": 1}, 2, settings))
+	c.completeRun("town", buildScenario(buildAgents(2, nil), 1, settings))
+	edits := c.writeJSONLines("edits.jsonl", object{"id": "a0", "private": 1}, object{"id": "a1", "remove": true})
+	c.completeRun("fork", buildFork(object{"run": "town", "step": 1, "edits": edits, "reuse": hasReuse}, 2, settings))
 	c.runCommand("backup", "fork", "--output", "fork.backup")
 	removeOrigin(t, filepath.Join(c.directory, "fork.backup"))
 	c.runCommand("delete", "town", "--yes")
 	c.runCommand("delete", "fork", "--yes")
 	c.runCommand("restore", "fork.backup")
-	result := c.tryCommand("submit", "fork.json", "--set", "from.run=other")
+	return c
+}
+
+func TestForkOfAnEarlierReleaseRefusesAnotherOrigin(t *testing.T) {
+	c := startWithEarlierFork(t, false)
+	for _, override := range []string{"from.run=other", "from.edits=null"} {
+		result := c.tryCommand("submit", "fork.json", "--set", override)
+		require.Equal(t, exitBadInput, result.exitCode, result.stderr)
+		require.Contains(t, result.stderr, "--set from.run=fork")
+	}
+	c.runCommand("submit", "fork.json", "--set", "from.run=fork", "--set", "steps=3")
+	c.runCommand("wait", "fork")
+}
+
+func TestReusingForkOfAnEarlierReleaseRefusesFewerEdits(t *testing.T) {
+	c := startWithEarlierFork(t, true)
+	c.runCommand("submit", "fork.json")
+	require.Equal(t, exitBadInput, c.tryCommand("submit", "fork.json", "--set", "from.run=other").exitCode)
+	result := c.tryCommand("submit", "fork.json", "--set", "from.edits=null")
 	require.Equal(knownbug.ExpectFailure(t), exitBadInput, result.exitCode, result.stderr)
 }

@@ -49,3 +49,16 @@ func TestACallOfACanceledOriginIsAMissIfALostStepMayHaveBeenItsNeighbor(t *testi
 		require.Equal(t, []coordinator.Answer{expected}, result.Answers, "step %d", step)
 	}
 }
+
+func TestAnAbsentStateMattersOnlyIfItMayDisplaceANeighbor(t *testing.T) {
+	neighbors := []world.Neighbor{{State: world.State{Position: world.Position{X: 10}}}}
+	for _, testCase := range []struct {
+		maxNeighbors int
+		maxDistance  int64
+		expected     bool
+	}{{1, 38, false}, {1, 40, true}, {2, 0, true}, {0, 0, true}} {
+		frame := newFrame(world.Rules{Radius: 100, MaxNeighbors: testCase.maxNeighbors}, 3)
+		frame.absentStates = []absentState{{lastPosition: world.Position{X: 50}, maxDistance: testCase.maxDistance}}
+		require.Equal(t, testCase.expected, frame.mayLackNeighbor(world.Position{}, neighbors), "%+v", testCase)
+	}
+}

@@ -36,7 +36,7 @@ func (matcher *matcher) findRecord(ctx context.Context, lookup *coordinator.Look
 		return nil, nil
 	}
 	unknownPairs, mayBeEqual := window.compareInputs(frame, found, lookup)
-	if !mayBeEqual || frame.mayLackNeighbor(lookup.State.Position) {
+	if !mayBeEqual || frame.mayLackNeighbor(lookup.State.Position, lookup.Neighbors) {
 		return nil, nil
 	}
 	for _, pair := range unknownPairs {
