@@ -32,3 +32,8 @@ would make a run unreadable if its load had ended.
 **Remaining.** If the coordinator fails before it lists the reopening, or needs over 2 s, the scan continues under the old id. An exact id needs the
 shard to store its first unsaved step when it reopens. `TestAScanNoticesAReopeningThatShardZeroNeverLists` is expected to fail.
 So is `TestAScanKeepsItsHistoryIDIfShardZeroListsAReopeningLate`, which shows the false rewind.
+
+**Failed attempt.** Refusing the scan when the wait ends passes that test, and fails `TestAScanOutlastsAReopeningThatKeptItsSteps`. No reader can pass
+both. While the reopening is unlisted, the shards give the same answers in the two tests, which differ only in the first unsaved step that the coordinator
+holds in memory. After a failover, the new generation hides the reopening, so there is not even a wait. A fix must store that step with the reopening, and
+have the next generation inherit it. That changes the log's commands, the record store and the load, and was not attempted.
