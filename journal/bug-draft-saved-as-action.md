@@ -46,7 +46,7 @@ A third tester got a draft saved across a list marker, and two bold fields on on
 such as `**Thinking**` directly above the label now costs a retry.
 
 **Headings further up.** `__Draft__`, a plain `Draft` or `Option 1` line, and a heading above a number or above other lines still hid a draft.
-`label_test.go` now has the replies of all model testers, 43 to refuse and 26 to accept. Two general rules without a word list were tried first.
+`label_test.go` now has the replies of all model testers, 44 to refuse and 26 to accept. Two general rules without a word list were tried first.
 
 | Rule | Drafts saved | Ordinary replies refused |
 | --- | --- | --- |
