@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestForkOfAnEarlierReleaseRefusesFewerEdits(t *testing.T) {
@@ -23,5 +21,5 @@ func TestForkOfAnEarlierReleaseRefusesFewerEdits(t *testing.T) {
 	c.runCommand("delete", "fork", "--yes")
 	c.runCommand("restore", "fork.backup")
 	result := c.tryCommand("submit", "fork.json", "--set", "from.edits=null")
-	require.Equal(knownbug.ExpectFailure(t), exitBadInput, result.exitCode, result.stderr)
+	require.Equal(t, exitBadInput, result.exitCode, result.stderr)
 }
