@@ -46,7 +46,8 @@ A third tester got a draft saved across a list marker, and two bold fields on on
 such as `**Thinking**` directly above the label now costs a retry.
 
 **Headings further up.** `__Draft__`, a plain `Draft` or `Option 1` line, and a heading above a number or above other lines still hid a draft.
-`label_test.go` now has the replies of all model testers, 44 to refuse and 26 to accept. Two general rules without a word list were tried first.
+`label_test.go` collects the replies of the model testers and model-written variants. Two general rules without a word list were tried first, on
+44 replies to refuse and 26 to accept.
 
 | Rule | Drafts saved | Ordinary replies refused |
 | --- | --- | --- |
@@ -58,4 +59,5 @@ such as `**Thinking**` directly above the label now costs a retry.
 `Thought:`, `## Reasoning` and `Plan:` have the same form as `Entwurf:`, so only a list can tell them apart. A line that only names a draft, in one
 of ten languages, now covers everything up to a label such as `Final answer:`. A line such as `Option 1` covers only the fields below it, since ordinary
 reasoning lists options too. The new rule only adds refusals. A reply with a section `Draft` and then a plain `Action:` costs a retry.
+A model tester of the clients added `***Draft***` and `**Option 1:** **Leave**`, which the correction for two bold fields had let through.
 A distant heading with any other word is still missed, so `TestADraftIsRefusedSomeLinesBelowAHeadingInAnUnlistedLanguage` is expected to fail.

@@ -13,15 +13,15 @@ var (
 	// wordlessLinesPattern matches the last lines if they have no letter, such as a rule or the marker of a list item.
 	wordlessLinesPattern = regexp.MustCompile(`\n\PL*\z`)
 	// headingPattern matches a last line that has a final colon, is bold or is a heading, and any markers after it.
-	headingPattern = regexp.MustCompile(`(?m)(?:[:：]|^#.*|^\*\*[^*\n]*\*\*|^__[^_\n]*__)(?:[-=*_>+.\s]|^\d+[.)])*\z`)
+	headingPattern = regexp.MustCompile(`(?m)(?:[:：]|^#.*|^\*\*+[^*\n]*\*\*|^__[^_\n]*__)(?:[-=*_>+.\s]|^\d+[.)])*\z`)
 	// draftSectionPattern matches a line that only names a draft. Its section lasts until finalLabelPattern.
 	draftSectionPattern = regexp.MustCompile(`(?im)^[^\pL\n]*(?:(?:first|second|rough|initial|my|erster) )?` +
 		`(?:draft|entwurf|brouillon|borrador|rascunho|bozza|черновик|草稿|下書き|초안)` +
 		`(?: (?:action|answer|reply|response|json|\pL|\(.*\)))?[^\pL\n]*$`)
 	// candidateSectionPattern matches a line that only names a candidate, if one paragraph of fields is all that
 	// follows. Ordinary reasoning lists candidates too, before it states its choice.
-	candidateSectionPattern = regexp.MustCompile(
-		`(?im)^[^\pL\n]*(?:option|candidate|alternative|example)(?: \pL)?\PL*(?:\n.*[:：].*)*\PL*\z`)
+	candidateSectionPattern = regexp.MustCompile(`(?im)^[^\pL\n]*(?:option|candidate|alternative|example)` +
+		`(?: \pL| \d.*\*\*)?\PL*(?:\n.*[:：].*)*\PL*\z`)
 	// finalLabelPattern matches the text up to the last label that ends such a section.
 	finalLabelPattern = regexp.MustCompile(`(?im)\A(?s:.*)(?:\bfinale?|revised|endgültige|definitiva|` +
 		`итоговый|окончательный|最终|最終|최종) ?\pL*[ *_\r]*(?:[:：]|$)`)

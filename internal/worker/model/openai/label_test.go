@@ -30,6 +30,9 @@ func TestReply_ObjectUnderADraftHeadingIsRefused(t *testing.T) {
 		"Draft:\n+\nAction: @", "__Draft__\nAction: @", "__Luonnos__\nAction: @", "### Option\n1\nAction: @",
 		"Draft:\n1\nAction: @", "Option 1\nAction: @", "Candidate B\nAction: @", "Draft\nNext action: @",
 		"Entwurf\nAktion: @", "Draft\r\nAction: @",
+		"***Draft***\nAction: @", "***Luonnos***\nAction: @", "**Draft *1***\nAction: @", "**Option** **1**\nAction: @",
+		"**Option 1:** **Leave**\nAction: @", "Draft:\n  1.\nAction: @", "Draft:\n•\nAction: @",
+		"**Draft**.\nAction: @",
 		// The heading is further up.
 		"Draft:\nThought: hungry\nAction: @", "## First draft\n\nI am hungry.\n\n```json\n@\n```",
 		"Bo is near.\n\n**Option 2**\n\nThought: hungry\nAction:\n```json\n@\n```", "Черновик:\nЯ голоден.\n@",
@@ -51,6 +54,6 @@ func TestReply_ObjectAfterOrdinaryReasoningIsAccepted(t *testing.T) {
 		"Draft:\nI could wave.\n\nFinal answer: @", "## Draft\nI could wave.\n## Final\n@",
 		"Draft:\nI could wave.\nHere is my final action:\n@", "Draft:\nI could wave.\nRevised action: @",
 		"Entwurf:\nIch winke.\nEndgültige Antwort: @", "草稿：\n我饿了。\n最终答案：@", "Final draft\nAction: @",
-		"<think>\nDraft:\nI could wave.\n</think>\n@",
+		"**Option 1:** go home\n**Option 2:** greet Bo\nAction: @", "<think>\nDraft:\nI could wave.\n</think>\n@",
 	)
 }
