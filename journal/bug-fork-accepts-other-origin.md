@@ -16,7 +16,7 @@ above step 0, in the belief that a refusal would strand such forks, but the over
 
 **Cost.** An optional field in the spec, on which no record depends. An older fork whose origin is gone needs the override.
 
-**Test.** `TestAnExistingForkAcceptsOnlyItsOwnOriginAndEdits`.
+**Test.** `TestAnExistingForkAcceptsOnlyItsOwnOriginAndEdits`, `TestForkOfAnEarlierReleaseRefusesAnotherOrigin` and
+`TestForkOfAnEarlierReleaseRefusesFewerEdits`.
 
-`TestForkOfAnEarlierReleaseRefusesAnotherOrigin` and
-`TestForkOfAnEarlierReleaseRefusesFewerEdits` are expected to fail.
+**Remaining.** An older fork with `reuse` still continues, and cannot compare its edits. `TestReusingForkOfAnEarlierReleaseRefusesFewerEdits` is expected to fail.
