@@ -1165,8 +1165,10 @@ type LogMetadata struct {
 	HasEndFile bool `protobuf:"varint,4,opt,name=has_end_file,json=hasEndFile,proto3" json:"has_end_file,omitempty"`
 	// The XXH64 of the history after this frame, which identifies a copy of it. 0 before data directory 5.
 	HistoryChecksum uint64 `protobuf:"fixed64,5,opt,name=history_checksum,json=historyChecksum,proto3" json:"history_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The checksum of the frame that this one continues. 0 in a log's first frame, and before data directory 5.
+	PreviousChecksum uint64 `protobuf:"fixed64,6,opt,name=previous_checksum,json=previousChecksum,proto3" json:"previous_checksum,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LogMetadata) Reset() {
@@ -1230,6 +1232,13 @@ func (x *LogMetadata) GetHasEndFile() bool {
 func (x *LogMetadata) GetHistoryChecksum() uint64 {
 	if x != nil {
 		return x.HistoryChecksum
+	}
+	return 0
+}
+
+func (x *LogMetadata) GetPreviousChecksum() uint64 {
+	if x != nil {
+		return x.PreviousChecksum
 	}
 	return 0
 }
@@ -1714,14 +1723,15 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12#\n" +
 	"\rfirst_indexes\x18\x02 \x03(\x04R\ffirstIndexes\x12F\n" +
 	"\x0econfigurations\x18\x03 \x03(\v2\x1e.outstep.v1.ShardConfigurationR\x0econfigurations\x12.\n" +
-	"\x06epochs\x18\x04 \x03(\v2\x16.outstep.v1.ShardEpochR\x06epochs\"\xe3\x01\n" +
+	"\x06epochs\x18\x04 \x03(\v2\x16.outstep.v1.ShardEpochR\x06epochs\"\x90\x02\n" +
 	"\vLogMetadata\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.outstep.v1.ReplicaStateR\x05state\x120\n" +
 	"\ahistory\x18\x02 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\x12%\n" +
 	"\x0ehistory_serial\x18\x03 \x01(\x04R\rhistorySerial\x12 \n" +
 	"\fhas_end_file\x18\x04 \x01(\bR\n" +
 	"hasEndFile\x12)\n" +
-	"\x10history_checksum\x18\x05 \x01(\x06R\x0fhistoryChecksum\"\xde\x01\n" +
+	"\x10history_checksum\x18\x05 \x01(\x06R\x0fhistoryChecksum\x12+\n" +
+	"\x11previous_checksum\x18\x06 \x01(\x06R\x10previousChecksum\"\xde\x01\n" +
 	"\x11CheckpointRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12%\n" +
 	"\x0eaccepts_damage\x18\x06 \x01(\bR\racceptsDamage\x12#\n" +

@@ -10,6 +10,16 @@ var plantedStorageBugs = []scriptedBug{
 		"outstep/internal/storage/consensus", "TestFoundingEntryHasATermAboveThoseOfAllParticipants",
 	},
 	{
+		"Raft id that survives an unreadable sector", "raftlog/salvage.go",
+		"state.RaftId, state.LegacyIsVoter, state.Vote = 0, false, 0", "",
+		"outstep/internal/storage/raftlog", "TestOpen_KeepsTheEntriesAroundAnUnreadableSectorAndRetiresTheRaftID",
+	},
+	{
+		"frames that only their serials link", "raftlog/frame.go",
+		" && (f.previousChecksum == checksum || f.previousChecksum == 0)", "",
+		"outstep/internal/storage/raftlog", "TestOpen_TrustsNoSegmentOfAnAbandonedHistory",
+	},
+	{
 		"no suspension", "consensus/core.go", "c.updateSuspension()", "",
 		".", "TestHungDisk_EachOfSeveralLeadersInTurnIsReplaced",
 	},

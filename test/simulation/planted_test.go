@@ -260,12 +260,13 @@ var plantedCoreBugs = []plantedBug{
 		`core.revokeRegions(run, "the last step has changed")`, "", "",
 	},
 	{
-		"corruption: damage taken for an interrupted write", "storage/raftlog/load.go",
-		"if maxSerial > l.lastSerial+1 {", "if maxSerial < 0 {", "forgotten promise",
+		"corruption: damage taken for an interrupted write", "storage/raftlog/end.go",
+		"l.end.serial, l.end.frameChecksum = l.lastSerial, l.lastChecksum",
+		"defer func() { l.end.serial, l.end.frameChecksum = l.lastSerial, l.lastChecksum }()", "forgotten promise",
 	},
 	{
 		"corruption: salvaged log that keeps its Raft id", "storage/raftlog/salvage.go",
-		"state.RaftId, state.LegacyIsVoter, state.Vote = 0, false, 0", "", "forgotten promise",
+		"recoverState(frames, maxSerial)", "recoverState(frames, 0)\nl.matchesEnd = true", "forgotten promise",
 	},
 	{
 		"corruption: damaged segment that stays", "storage/consensus/damage.go",

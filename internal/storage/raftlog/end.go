@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 )
 
@@ -21,25 +20,34 @@ import (
 //
 // A restore of older segments either leaves END ahead of them, or replaces or overwrites it. To reveal that, END has
 // its own identity in the file system. Each Open creates it anew, with a new companion directory as for the marker of
-// package datadir, so that a hard link to an earlier END is a copy too. Its Raft id reveals the segments of another
-// log, whose serials may be higher.
+// package datadir, so that a hard link to an earlier END is a copy too. Its checksum of the last frame reveals segments
+// whose serials are high enough, but which belong to another log, or to a history that a rollback has abandoned.
 //
 // The file has this record twice, so that one survives a torn write or a flipped bit:
 //
-//	serial:8 raftID:8 companionNumber:8 identity:8 checksum:8
+//	serial:8 frameChecksum:8 companionNumber:8 identity:8 checksum:8
 const (
 	endName         = "END"
 	endRecordSize   = 40
 	companionPrefix = "identity-"
-	// adoptedRaftID marks the END file that AdoptLegacyLog creates without reading the segments.
-	adoptedRaftID = math.MaxUint64
+	// adoptedChecksum marks the END file that AdoptLegacyLog creates without reading the segments.
+	adoptedChecksum = math.MaxUint64
 )
 
-type endRecord struct{ serial, raftID, companionNumber, identity uint64 }
+type endRecord struct{ serial, frameChecksum, companionNumber, identity uint64 }
+
+// matchesFrame reports whether last is the frame that record names, or the next one. A crash can separate only that one
+// from its END. Its serial follows a gap if salvage has written it.
+func (record endRecord) matchesFrame(last frame) bool {
+	if record.frameChecksum == 0 {
+		return last.serial <= 1
+	}
+	return record.frameChecksum == last.checksum || record.frameChecksum == last.previousChecksum
+}
 
 func (record endRecord) encode() []byte {
 	encoded := make([]byte, 0, 2*endRecordSize)
-	for _, field := range []uint64{record.serial, record.raftID, record.companionNumber, record.identity} {
+	for _, field := range []uint64{record.serial, record.frameChecksum, record.companionNumber, record.identity} {
 		encoded = littleEndian.AppendUint64(encoded, field)
 	}
 	encoded = littleEndian.AppendUint64(encoded, xxhash.Sum64(encoded))
@@ -71,7 +79,7 @@ func (l *Log) readEnd() (record endRecord, _ endCondition, _ error) {
 			continue
 		}
 		record = endRecord{
-			serial: littleEndian.Uint64(encoded), raftID: littleEndian.Uint64(encoded[8:]),
+			serial: littleEndian.Uint64(encoded), frameChecksum: littleEndian.Uint64(encoded[8:]),
 			companionNumber: littleEndian.Uint64(encoded[16:]), identity: littleEndian.Uint64(encoded[24:]),
 		}
 		identity, err := datadir.ReadFileIdentity(l.fs, path, l.getCompanionPath(record))
@@ -86,7 +94,7 @@ func (l *Log) readEnd() (record endRecord, _ endCondition, _ error) {
 // AdoptLegacyLog makes the next Open trust a log without an END file. Only the upgrade of a whole data directory may
 // call it, because afterwards such a log is a restored copy. Earlier releases ignore the files that it creates.
 func AdoptLegacyLog(fs vfs.FS, directory string) error {
-	l := &Log{fs: fs, directory: directory, state: &pb.ReplicaState{RaftId: adoptedRaftID}}
+	l := &Log{fs: fs, directory: directory, lastChecksum: adoptedChecksum}
 	if _, condition, err := l.readEnd(); condition != endLost || err != nil {
 		return err
 	}
@@ -110,7 +118,7 @@ func (l *Log) verifyEnd() error {
 
 // createEnd replaces the file. The log must already record whatever the previous one has revealed.
 func (l *Log) createEnd() error {
-	l.end = endRecord{serial: l.lastSerial, raftID: l.state.RaftId, companionNumber: l.end.companionNumber + 1}
+	l.end = endRecord{serial: l.lastSerial, frameChecksum: l.lastChecksum, companionNumber: l.end.companionNumber + 1}
 	path, companionPath := l.fs.PathJoin(l.directory, endName), l.getCompanionPath(l.end)
 	if err := errors.Join(l.fs.MkdirAll(companionPath, 0o700), datadir.SyncDirectory(l.fs, l.directory)); err != nil {
 		return err
@@ -146,6 +154,6 @@ func (l *Log) saveEnd() error {
 	if l.endFile == nil { // A repair has failed.
 		return l.createEnd()
 	}
-	l.end.serial, l.end.raftID = l.lastSerial, l.state.RaftId
+	l.end.serial, l.end.frameChecksum = l.lastSerial, l.lastChecksum
 	return writeDurably(l.endFile, l.end.encode(), 0)
 }

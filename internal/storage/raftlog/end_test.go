@@ -1,14 +1,18 @@
 package raftlog
 
 import (
+	"errors"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 )
 
@@ -114,5 +118,80 @@ func TestOpen_RetiresTheRaftIDOnlyOfARestoredLog(t *testing.T) {
 			require.Equal(t, test.expectedRaftID, log.GetState().RaftId, "%s, isReopened=%v", test.restore, isReopened)
 			require.NoError(t, log.Close())
 		}
+	}
+}
+
+// forkLog returns two disks that share sharedCount frames of one entry each, as before and after a rollback. The
+// abandoned one continues in term 1 up to abandonedCount frames, and the current one in term 2 up to currentCount.
+func forkLog(t *testing.T, sharedCount, abandonedCount, currentCount uint64) (abandoned, current *vfs.MemFS) {
+	saveInTerm := func(disk vfs.FS, term, lastIndex uint64) {
+		log := openLog(t, disk)
+		for index := log.GetState().LastIndex + 1; index <= lastIndex; index++ {
+			write := makeWrite(index, 0)
+			write.State.RaftId, write.State.Term, write.Entries[0].Term = testRaftID, term, &term
+			if index == sharedCount+1 {
+				write.History = &pb.LogHistory{Terms: []uint64{term}, FirstIndexes: []uint64{index}}
+			}
+			require.NoError(t, log.Save(write))
+		}
+	}
+	abandoned = vfs.NewCrashableMem()
+	saveInTerm(abandoned, 0, sharedCount)
+	current = abandoned.CrashClone(vfs.CrashCloneCfg{})
+	saveInTerm(abandoned, 1, abandonedCount)
+	saveInTerm(current, 2, currentCount)
+	return abandoned, current
+}
+
+func TestOpen_TrustsNoSegmentOfAnAbandonedHistory(t *testing.T) {
+	const sharedCount, segmentCount = 1, 3 // A segment has 3 frames.
+	for abandonedCount := uint64(sharedCount + 1); abandonedCount <= 3*segmentCount; abandonedCount++ {
+		for currentCount := uint64(sharedCount + 1); currentCount <= 3*segmentCount; currentCount++ {
+			for restoredMask := range 1 << segmentCount {
+				abandoned, current := forkLog(t, sharedCount, abandonedCount, currentCount)
+				for number := range segmentCount {
+					path := fmt.Sprintf("/log/%04d%s", number, segmentSuffix)
+					content, err := datadir.ReadUncached(abandoned, path)
+					if err == nil && restoredMask>>number&1 == 1 {
+						require.NoError(t, datadir.ReplaceFile(current, path, content))
+					}
+				}
+				name := fmt.Sprintf("abandonedCount=%d currentCount=%d restoredMask=%b",
+					abandonedCount, currentCount, restoredMask)
+				for range 2 {
+					log := openLog(t, current)
+					contents := log.GetContents()
+					if state := contents.State; state.RaftId != 0 || restoredMask == 0 {
+						require.Equal(t, []uint64{testRaftID, 2, currentCount},
+							[]uint64{state.RaftId, state.Term, state.LastIndex}, name)
+					}
+					for index := uint64(1); index <= contents.State.LastIndex; index++ {
+						if entries, err := log.ReadEntries(index, index+1); !errors.Is(err, errCorrupt) {
+							require.Equal(t, contents.History.FindTerm(index), entries[0].GetTerm(), name)
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestOpen_KeepsTheRaftIDAfterAPowerLossDuringASalvage(t *testing.T) {
+	errPowerLoss := errors.New("power loss")
+	for operationLimit, err := 0, errPowerLoss; err != nil; operationLimit++ {
+		disk, operationCount := vfs.NewCrashableMem(), 0
+		saveAsMember(t, openLog(t, disk), testRaftID, 5)
+		editFile(t, disk, "/log/0000"+segmentSuffix, func(content []byte) []byte {
+			content[pageSize] ^= 1
+			return content
+		})
+		_, err = Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if operationCount++; operationCount > operationLimit {
+				return errPowerLoss
+			}
+			return nil
+		})), "/log", testSegmentBytes)
+		state := openLog(t, disk.CrashClone(vfs.CrashCloneCfg{})).GetState()
+		require.EqualValues(t, testRaftID, state.RaftId, "operationLimit=%d", operationLimit)
 	}
 }

@@ -21,6 +21,9 @@ import (
 // Checksums are XXH64. The header's is XORed with the frame's offset in its file.
 // dataSize includes confChangeFlag if the entry changes the configuration.
 //
+// A disk that returns to a snapshot uses serials again, so a serial does not identify a frame. The header's checksum,
+// without the offset, does. The metadata has that of the previous frame, so it identifies all earlier frames too.
+//
 // Before data directory 5, a sync mark followed the last frame once that was durable. It is a header with the next
 // serial and no valid body.
 const (
@@ -36,12 +39,18 @@ var littleEndian = binary.LittleEndian
 
 type frame struct {
 	serial, historySerial, historyChecksum uint64
+	checksum, previousChecksum             uint64
 	// offset is that of the header in its file.
 	offset     int64
 	hasEndFile bool
 	state      *pb.ReplicaState
 	history    *pb.LogHistory
 	locations  []location
+}
+
+// isSuccessorOf reports whether f was written directly after the frame with serial and checksum.
+func (f frame) isSuccessorOf(serial, checksum uint64) bool {
+	return f.serial == serial+1 && (f.previousChecksum == checksum || f.previousChecksum == 0)
 }
 
 // location covers an entry with its header.
@@ -58,12 +67,12 @@ func locateEntry(segment *segment, offset int64, entry []byte) location {
 
 // encodeFrame fills the empty buffer with a frame for the end of segment.
 func encodeFrame(
-	buffer []byte, segment *segment, serial, historySerial, historyChecksum uint64, write Write,
+	buffer []byte, segment *segment, serial, previousChecksum, historySerial, historyChecksum uint64, write Write,
 ) ([]byte, frame, error) {
 	buffer = append(buffer, make([]byte, headerSize+4)...)
 	metadata := &pb.LogMetadata{
 		State: write.State, History: write.History, HistorySerial: historySerial, HasEndFile: true,
-		HistoryChecksum: historyChecksum,
+		HistoryChecksum: historyChecksum, PreviousChecksum: previousChecksum,
 	}
 	buffer, err := proto.MarshalOptions{}.MarshalAppend(buffer, metadata)
 	if err != nil {
@@ -83,6 +92,7 @@ func encodeFrame(
 	encodeHeader(buffer, segment.size, serial, len(buffer)-headerSize, xxhash.Sum64(buffer[headerSize:]))
 	return buffer, frame{
 		serial: serial, historySerial: historySerial, offset: segment.size,
+		checksum: hashHeader(buffer), previousChecksum: previousChecksum,
 		state: write.State, history: write.History, locations: locations,
 	}, nil
 }
@@ -92,18 +102,20 @@ func hashHistory(history *pb.LogHistory) uint64 {
 	return xxhash.Sum64(encoded)
 }
 
+func hashHeader(header []byte) uint64 { return xxhash.Sum64(header[:24]) }
+
 func encodeHeader(header []byte, offset int64, serial uint64, bodySize int, bodyChecksum uint64) {
 	copy(header, magic)
 	littleEndian.PutUint32(header[4:], uint32(bodySize))
 	littleEndian.PutUint64(header[8:], serial)
 	littleEndian.PutUint64(header[16:], bodyChecksum)
-	littleEndian.PutUint64(header[24:], xxhash.Sum64(header[:24])^uint64(offset))
+	littleEndian.PutUint64(header[24:], hashHeader(header)^uint64(offset))
 }
 
 // decodeSerial returns 0 unless file has a valid header at offset.
 func decodeSerial(file []byte, offset int) uint64 {
 	header := file[offset:]
-	if len(header) < headerSize || littleEndian.Uint64(header[24:]) != xxhash.Sum64(header[:24])^uint64(offset) {
+	if len(header) < headerSize || littleEndian.Uint64(header[24:]) != hashHeader(header)^uint64(offset) {
 		return 0
 	}
 	return littleEndian.Uint64(header[8:])
@@ -114,7 +126,7 @@ func decodeSerial(file []byte, offset int) uint64 {
 func decodeFrames(file []byte, segment *segment) (frames []frame, err error) {
 	for {
 		serial, rest := decodeSerial(file, int(segment.size)), file[segment.size:]
-		if serial == 0 || len(frames) > 0 && serial != frames[len(frames)-1].serial+1 {
+		if serial == 0 {
 			return frames, nil
 		}
 		size := headerSize + int(littleEndian.Uint32(rest[4:]))
@@ -129,6 +141,10 @@ func decodeFrames(file []byte, segment *segment) (frames []frame, err error) {
 			serial: serial, historySerial: metadata.HistorySerial, offset: segment.size,
 			state: metadata.State, history: metadata.History, hasEndFile: metadata.HasEndFile,
 			historyChecksum: metadata.HistoryChecksum,
+			checksum:        hashHeader(rest), previousChecksum: metadata.PreviousChecksum,
+		}
+		if last := len(frames) - 1; last >= 0 && !decoded.isSuccessorOf(frames[last].serial, frames[last].checksum) {
+			return frames, nil
 		}
 		for start < size {
 			end := start + entryHeaderSize + int(littleEndian.Uint32(rest[start:])&^confChangeFlag)

@@ -28,10 +28,8 @@ func (l *Log) load() error {
 	if err := l.loadSegments(); err != nil {
 		return err
 	}
-	// A crash can separate a frame with a new Raft id from its END.
-	isInterrupted := l.lastSerial == l.end.serial+1 && (l.hasEndFrame || l.end.serial == 0)
-	isAdopted := l.end.raftID == adoptedRaftID && !l.hadEndFile
-	isProven := condition == endOriginal && (l.state.RaftId == l.end.raftID || isInterrupted || isAdopted)
+	isAdopted := l.end.frameChecksum == adoptedChecksum && !l.hadEndFile
+	isProven := condition == endOriginal && (l.matchesEnd || isAdopted)
 	if hasRaftID := l.state.RaftId != 0 || l.state.LegacyIsVoter; hasRaftID && !isProven {
 		if err := l.appendFrame(Write{State: clearRaftID(l.state)}); err != nil {
 			return datadir.WrapIOError("writing the Raft log", err)
@@ -47,7 +45,8 @@ func (l *Log) load() error {
 	return datadir.WrapIOError("writing the Raft log", l.createEnd())
 }
 
-// IsEndUnknown reports whether Open has retired the Raft id because the END file was copied, missing or damaged.
+// IsEndUnknown reports whether Open has retired the Raft id because the END file was copied, missing or damaged, or
+// names another frame.
 func (l *Log) IsEndUnknown() bool { return l.isEndUnknown }
 
 // loadSegments replays every intact frame. A crash can damage only the frame that was being written and the obsolete
@@ -100,6 +99,7 @@ func (l *Log) loadSegments() error {
 	for _, segment := range l.segments {
 		for _, frame := range frames[segment] {
 			l.applyFrame(segment, frame)
+			l.matchesEnd = l.end.matchesFrame(frame)
 		}
 	}
 	if readErr != nil {
@@ -140,6 +140,5 @@ func (l *Log) rewriteLastFrame(segment *segment, encoded []byte) error {
 func (l *Log) observeFrames(frames []frame) {
 	for _, frame := range frames {
 		l.hadEndFile = l.hadEndFile || frame.hasEndFile
-		l.hasEndFrame = l.hasEndFrame || frame.serial == l.end.serial && frame.state.RaftId == l.end.raftID
 	}
 }

@@ -63,9 +63,9 @@ type Log struct {
 	isClosed            bool
 	activeFile, endFile vfs.File
 	end                 endRecord
-	// Open sets these if it finds a frame that was written with an END file, and the frame that the file names.
-	hadEndFile, hasEndFrame bool
-	isEndUnknown            bool
+	// Open sets these if it finds a frame that was written with an END file, and if that file vouches for the last one.
+	hadEndFile, matchesEnd bool
+	isEndUnknown           bool
 	// hasStateMachine holds after AttachStateMachine.
 	hasStateMachine bool
 	// isHistoryCopyFixed holds while the state machine applies nothing, and its copy may be all that describes it.
@@ -74,6 +74,8 @@ type Log struct {
 	activeFileBytes int64
 	// historySerial is that of the last frame that changed the history, or 0 if that is unknown.
 	lastSerial, historySerial uint64
+	// lastChecksum is that of the last frame, or 0 if there is none.
+	lastChecksum uint64
 	// historyChecksum is 0 until the first write.
 	historyChecksum uint64
 	buffer          []byte
@@ -214,7 +216,8 @@ func (l *Log) appendFrame(write Write) error {
 	if write.History != nil || l.historyChecksum == 0 {
 		l.historyChecksum = hashHistory(cmp.Or(write.History, l.history))
 	}
-	buffer, frame, err := encodeFrame(l.buffer[:0], active, l.lastSerial+1, l.historySerial, l.historyChecksum, write)
+	buffer, frame, err := encodeFrame(
+		l.buffer[:0], active, l.lastSerial+1, l.lastChecksum, l.historySerial, l.historyChecksum, write)
 	if err != nil {
 		return err
 	}
@@ -265,14 +268,15 @@ func (l *Log) growFile(offset, size int64) error {
 
 func (l *Log) applyFrame(segment *segment, frame frame) {
 	keptIndex := frame.state.LastIndex - uint64(len(frame.locations))
-	if frame.serial != l.lastSerial+1 || keptIndex > l.state.LastIndex {
+	if !frame.isSuccessorOf(l.lastSerial, l.lastChecksum) || keptIndex > l.state.LastIndex {
 		l.locations = nil
 	} else {
 		l.locations = l.locations[:max(0, len(l.locations)-int(l.state.LastIndex-keptIndex))]
 	}
 	l.locations = append(l.locations, frame.locations...)
 	l.locations = l.locations[max(0, len(l.locations)-int(frame.state.LastIndex-frame.state.TruncatedIndex)):]
-	l.lastSerial, l.historySerial, l.state = frame.serial, frame.historySerial, frame.state
+	l.lastSerial, l.lastChecksum = frame.serial, frame.checksum
+	l.historySerial, l.state = frame.historySerial, frame.state
 	if frame.history != nil {
 		l.history = frame.history
 	}

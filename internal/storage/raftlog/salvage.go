@@ -61,6 +61,10 @@ func (l *Log) salvage(cause error) error {
 	if err := l.restoreLastHistory(frames); err != nil {
 		return err
 	}
+	if len(frames) > 0 {
+		last := frames[len(frames)-1]
+		l.lastChecksum, l.matchesEnd = last.checksum, l.end.matchesFrame(last)
+	}
 	l.state, l.history = recoverState(frames, maxSerial)
 	l.lastSerial, l.locations = maxSerial, nil
 	for index := l.state.TruncatedIndex + 1; index <= l.state.LastIndex; index++ {
