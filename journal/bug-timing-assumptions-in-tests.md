@@ -52,3 +52,7 @@ damages the index again after each checkpoint, and refuses a conflict in the clu
 coordinator's server. An idle session gets only its first message, and all had got theirs before the busy coordinator counted them. A delay
 of 1.5 s in its loop reproduces that. Users lose nothing, since a worker's first task asks it to move. The test now starts six workers
 before the others, and passes with that delay. Its assertions are unchanged.
+
+**Repairs in turn.** `TestRepair_CheckpointCopiesNoStoreThatLacksAKey` once ended with a halted store. It did so in 6 of 243 runs of 14 race builds
+on two cores. In the two that we traced, the comparison before a copy had evidently timed out, so a second replica lacked the key too, which is a known issue.
+The repairs then took about 10 s each, and both clusters had healed a few seconds after the test's 30 s. The test is unchanged.
