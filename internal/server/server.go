@@ -122,7 +122,7 @@ func runNode(ctx context.Context, config Config) error {
 			return rpc.NewScrubServiceClient(router.GetNodeConnection(nodeID))
 		},
 	})
-	host.HasConflict, host.IsDisputed = scrubber.HasConflict, scrubber.IsDisputed
+	host.HasConflict, host.IsDisputed = scrubber.HasConflict, scrubber.MayBeDisputed
 
 	network := relay.Network{Router: router, LocalShards: shardService}
 	sessions := relay.New(nodeCtx, relay.Config{

@@ -452,3 +452,23 @@ func TestConflictOutlastsAnInterruptedOrIncompletePass(t *testing.T) {
 		require.False(t, hasConflict(cluster.getTask(1, comparisons)))
 	})
 }
+
+func TestReturningServerLearnsOfADisputeBeforeItDeletesItsReplica(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		config := cluster.servers[3].scrubber.config
+		mayBeDisputed := func() bool { // The server has not polled the others yet.
+			cluster.mutex.Unlock()
+			defer cluster.mutex.Lock()
+			return New(config).MayBeDisputed(0)
+		}
+		cluster.servers[3].stop()
+		require.False(t, mayBeDisputed())
+		cluster.servers[1].ranges[10] = 1
+		cluster.runUntil(t, hasConflict)
+		require.True(t, mayBeDisputed())
+
+		cluster.servers[1].stop()
+		cluster.servers[2].stop()
+		require.True(t, mayBeDisputed(), "no server answers")
+	})
+}

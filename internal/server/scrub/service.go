@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -26,16 +27,44 @@ func (scrubber *Scrubber) GetStates() map[uint64]*pb.ScrubState { return scrubbe
 
 // PollServers passes request to every server, and returns the states of those that answer, by node id.
 func (scrubber *Scrubber) PollServers(ctx context.Context, request *pb.ScrubRequest) map[uint64]*pb.ScrubState {
+	return scrubber.pollUntil(ctx, request, func(uint64) bool { return false })
+}
+
+// pollUntil is PollServers, but ends once isLastAnswer, which gets the nodes that answer concurrently, returns true.
+func (scrubber *Scrubber) pollUntil(
+	ctx context.Context, request *pb.ScrubRequest, isLastAnswer func(nodeID uint64) bool,
+) map[uint64]*pb.ScrubState {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	nodeIDs := slices.Collect(maps.Keys(scrubber.config.GetAddresses()))
 	states, _ := callNodes(nodeIDs, func(nodeID uint64) (*pb.ScrubState, error) {
-		return scrubber.config.GetClient(nodeID).PollScrub(ctx, request)
+		state, err := scrubber.config.GetClient(nodeID).PollScrub(ctx, request)
+		if err == nil && isLastAnswer(nodeID) {
+			cancel()
+		}
+		return state, err
 	})
 	for nodeID, state := range states {
 		scrubber.states.storePeerState(nodeID, state)
 	}
 	return states
+}
+
+// MayBeDisputed is IsDisputed after a poll, since a server that returns knows nothing of a conflict in its absence. The
+// poll ends once a majority of the shard's other voters has answered. If no other server answers, the result is true.
+func (scrubber *Scrubber) MayBeDisputed(shard int) bool {
+	ownID := scrubber.config.NodeID
+	var voterIDs []uint64
+	if routes := scrubber.config.GetRouting().GetShards(); shard < len(routes) {
+		voterIDs = slices.Clone(routes[shard].GetVoters())
+	}
+	voterIDs = slices.DeleteFunc(voterIDs, func(nodeID uint64) bool { return nodeID == ownID })
+	var answerCount atomic.Int64
+	states := scrubber.pollUntil(context.Background(), &pb.ScrubRequest{}, func(nodeID uint64) bool {
+		return slices.Contains(voterIDs, nodeID) && int(answerCount.Add(1)) > len(voterIDs)/2
+	})
+	delete(states, ownID)
+	return len(states) == 0 || scrubber.IsDisputed(shard)
 }
 
 // callNodes calls call concurrently. Each node gets an entry in one of the results.
