@@ -13,7 +13,8 @@ import (
 )
 
 // A missing record leaves a gap in its agent's steps, but nothing in a store shows a missing key of the message index.
-// So each list of messages is compared with the keys of a second replica.
+// So each list of messages is compared with the keys of a second replica. A further key may also be one whose
+// tombstone was lost, so after any difference the replicas check their lists against their records.
 
 // secondReplicaTimeout is what a read waits if all other voters are silent.
 const secondReplicaTimeout = time.Second
@@ -57,7 +58,14 @@ func (cluster *Cluster) readComparedMessages(
 			return nil, ctx.Err()
 		}
 	}
-	if isAnyMessageMissing(list.GetMessages(), keys.GetMessages()) {
+	isMissing := isAnyMessageMissing(list.GetMessages(), keys.GetMessages())
+	if keys != nil && !request.GetVerifiesMessages() &&
+		(isMissing || isAnyMessageMissing(keys.GetMessages(), list.GetMessages())) {
+		request = proto.CloneOf(request)
+		request.VerifiesMessages = true
+		return cluster.readComparedMessages(ctx, reader, request)
+	}
+	if isMissing {
 		return nil, errMessageMissing
 	}
 	return list, nil

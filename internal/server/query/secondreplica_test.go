@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"outstep/internal/pb"
 	"outstep/test/fixtures/fakeshards"
@@ -53,6 +55,35 @@ func TestAReadOmitsNoMessageThatASecondReplicaHas(t *testing.T) {
 			require.NoError(t, err, name)
 			require.Len(t, list.GetMessages(), 2*fakeshards.ShardCount, name)
 			require.Equal(t, test.expectedDuration, time.Since(startTime), name)
+		})
+	}
+}
+
+// discardingNode has a message that a rewind has discarded, and halts when it verifies it.
+type discardingNode struct{ mailboxNode }
+
+func (node discardingNode) ReadMessages(ctx context.Context, request *pb.ReadMessagesRequest) (*pb.MessageList, error) {
+	if request.GetVerifiesMessages() {
+		return nil, status.Error(codes.Unavailable, "the store has halted")
+	}
+	node.messageCount++
+	return node.mailboxNode.ReadMessages(ctx, request)
+}
+
+func TestAReadReturnsNoMessageThatARewindHasDiscarded(t *testing.T) {
+	for faultyID := uint64(1); faultyID <= 2; faultyID++ {
+		runInVirtualTime(t, func(t *testing.T, f *fixture) {
+			node := mailboxNode{Node: &fakeshards.Node{State: &f.state}, messageCount: 1}
+			f.readers.Store(faultyID, discardingNode{node})
+			f.readers.Store(3-faultyID, node)
+			node.isSilent = true
+			f.readers.Store(uint64(3), node)
+			for _, route := range f.GetRouting().GetShards() {
+				route.Voters = route.GetReplicas()
+			}
+			list, err := f.ReadMessages(t.Context(), f.run, testClock, &pb.MailboxKey{})
+			require.NoError(t, err)
+			require.Len(t, list.GetMessages(), fakeshards.ShardCount)
 		})
 	}
 }

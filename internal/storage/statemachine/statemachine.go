@@ -38,7 +38,7 @@ type Comparison struct {
 	BeforeRestore func(keyCount int) error
 }
 
-// MismatchError reports that a peer has another value, or a further key without a checksum, from Start to End.
+// MismatchError reports a difference from a peer between Start and End in which either side may be correct.
 type MismatchError struct {
 	Start, End []byte
 	// Content describes Start for an operator.

@@ -15,7 +15,8 @@ import (
 )
 
 // CompareContent implements statemachine.StateMachine. It compares the keys of a peer that the store must have too, by
-// the rules of salvager with the roles exchanged. A key that only a peer lacks is that peer's fault, and is ignored.
+// the rules of salvager with the roles exchanged. A key that only a peer lacks is that peer's fault, and is ignored,
+// unless it is of a kind that Apply deletes: the store may have lost its tombstone.
 func (store *Store) CompareContent(ctx context.Context, comparison *statemachine.Comparison) error {
 	comparer := contentComparer{store.newSalvager(ctx, nil), comparison}
 	keys := pebble.KeyRange{Start: comparison.Cursor, End: comparison.End}
@@ -33,6 +34,9 @@ func (store *Store) CompareContent(ctx context.Context, comparison *statemachine
 		return err
 	}
 	for _, section := range sections {
+		if section.mayHaveDiscardedKeys() { // They may lie above the run's highest step.
+			section.End = getLowerKey(makeRunLimit(section.Start[0], section.run.uid), keys.End)
+		}
 		for ; bytes.Compare(section.Start, section.End) < 0; section.Start = comparison.Cursor {
 			if err := comparer.comparePage(section); err != nil {
 				return err
@@ -82,6 +86,13 @@ type peerEntry struct {
 	isOwnKey, isLegacy bool
 }
 
+// pageDifference is the result of the comparison of one page with one peer.
+type pageDifference struct {
+	peerEntries []peerEntry
+	// ownEntries has the deletable keys that the peer lacks.
+	ownEntries []pageEntry
+}
+
 // comparePage moves the cursor past the first page of section, unless it fails with another error than a mismatch.
 // Equal replicas end a page at the same key, so the peers send only digests unless those differ.
 func (c contentComparer) comparePage(section section) error {
@@ -108,18 +119,12 @@ func (c contentComparer) comparePage(section section) error {
 			other.GetDigest() == ownDigest && bytes.Equal(other.GetEnd(), own.GetEnd()) {
 			continue
 		}
-		entries := c.findDifferences(section, own, read)
-		// Only a checksum shows that a key which the store lacks is not a damaged one of the peer.
-		isDisputed := slices.ContainsFunc(entries, func(entry peerEntry) bool {
-			return entry.isOwnKey || entry.isLegacy
-		})
-		// Metadata is never copied, because it is also in memory.
-		if isDisputed && !c.CopiesPeerValues || section.run == nil && len(entries) > 0 {
+		diff := c.findDifferences(section, own, read)
+		isMismatch, resolveErr := c.resolveDifference(section, own.GetRun().GetRewindGeneration(), diff)
+		if err = errors.Join(err, resolveErr); isMismatch {
 			mismatch = statemachine.MismatchError{
 				Start: section.Start, End: own.GetEnd(), Content: section.describeStart(),
 			}
-		} else if len(entries) > 0 {
-			err = errors.Join(err, c.restoreKeys(section.run, own.GetRun().GetRewindGeneration(), entries))
 		}
 	}
 	if err := cmp.Or(err, c.ctx.Err()); err != nil { // The peers do not answer after ctx has ended.
@@ -132,8 +137,11 @@ func (c contentComparer) comparePage(section section) error {
 // findDifferences compares own, the first page of section, with as much of its range as a peer can read.
 func (c contentComparer) findDifferences(
 	section section, own *pb.Page, read statemachine.PageReader,
-) (entries []peerEntry) {
-	request := c.makePageRequest(section)
+) (diff pageDifference) {
+	if own.GetRun() != nil {
+		section.run = newRun(c.store.config, own.GetRun(), nil)
+	}
+	ownSection, request := section, c.makePageRequest(section)
 	request.End, request.AllowsStale = own.GetEnd(), true
 	for bytes.Compare(request.Start, request.End) < 0 {
 		other, err := read(request)
@@ -143,6 +151,11 @@ func (c contentComparer) findDifferences(
 		isStaging := isStagedPrefix(section.Start[0]) && own.GetRun().GetOpenTerm() == 0
 		if isStaging && other.GetAppliedIndex() > own.GetAppliedIndex() {
 			break // The store may have yet to stage the peer's keys.
+		}
+		if section.run == nil || ownSection.mayHaveDiscardedKeys() {
+			end := findCompleteEnd(ownSection, own.GetAppliedIndex(), other)
+			keys := pebble.KeyRange{Start: request.Start, End: end}
+			diff.ownEntries = append(diff.ownEntries, listFurtherEntries(own, other, keys)...)
 		}
 		if section.run != nil {
 			section.run = newRun(c.store.config, other.GetRun(), nil)
@@ -155,26 +168,63 @@ func (c contentComparer) findDifferences(
 			ownIndex, exists := slices.BinarySearchFunc(own.GetKeys(), key, bytes.Compare)
 			if value := other.GetValues()[index]; !exists || !bytes.Equal(own.GetValues()[ownIndex], value) {
 				_, isLegacy := slices.BinarySearch(other.GetLegacyIndexes(), int32(index))
-				entries = append(entries, peerEntry{pageEntry{key, value}, exists, isLegacy})
+				diff.peerEntries = append(diff.peerEntries, peerEntry{pageEntry{key, value}, exists, isLegacy})
 			}
+		}
+	}
+	return diff
+}
+
+// listFurtherEntries returns the shared entries of page within keys that other lacks.
+func listFurtherEntries(page, other *pb.Page, keys pebble.KeyRange) (entries []pageEntry) {
+	for index, key := range page.GetKeys() {
+		if bytes.Compare(key, keys.Start) < 0 || bytes.Compare(key, keys.End) >= 0 || isLocalPrefix(key[0]) {
+			continue
+		}
+		if _, exists := slices.BinarySearchFunc(other.GetKeys(), key, bytes.Compare); !exists {
+			entries = append(entries, pageEntry{key, page.GetValues()[index]})
 		}
 	}
 	return entries
 }
 
-// restoreKeys writes entries unless their run has been dropped or rewound since it had rewindGeneration.
-func (c contentComparer) restoreKeys(run *run, rewindGeneration uint64, entries []peerEntry) error {
-	if err := c.BeforeRestore(len(entries)); err != nil {
-		return err
+// resolveDifference restores the keys that the store lacks, unless their run has been dropped or rewound since it had
+// rewindGeneration.
+func (c contentComparer) resolveDifference(
+	section section, rewindGeneration uint64, diff pageDifference,
+) (isMismatch bool, _ error) {
+	// Metadata is never copied, because it is also in memory.
+	if isDifferent := len(diff.peerEntries)+len(diff.ownEntries) > 0; !isDifferent || section.run == nil {
+		return isDifferent, nil
 	}
 	c.store.applyMutex.Lock()
 	defer c.store.applyMutex.Unlock()
-	return c.store.useDatabase(func(database *pebble.DB) error {
-		stored := new(pb.StoredRun)
-		err := cmp.Or(c.store.commitBuffer(), readMessage(database, appendRunKey(nil, prefixRun, run.uid), stored))
+	err := c.store.useDatabase(func(database *pebble.DB) error {
+		stored, runKey := new(pb.StoredRun), appendRunKey(nil, prefixRun, section.run.uid)
+		err := cmp.Or(c.store.commitBuffer(), readMessage(database, runKey, stored))
 		if err != nil || stored.GetDefinition() == nil || stored.GetRewindGeneration() != rewindGeneration {
-			return err
+			diff.peerEntries = nil
+		} else if section.run = newRun(c.store.config, stored, nil); section.mayHaveDiscardedKeys() {
+			isMismatch, err = c.excludeDiscardedKeys(section.run, &diff)
 		}
+		return err
+	})
+	// Only a checksum shows that a key which the store lacks is not a damaged one of the peer.
+	isDisputed := !c.CopiesPeerValues && slices.ContainsFunc(diff.peerEntries, func(entry peerEntry) bool {
+		return entry.isOwnKey || entry.isLegacy
+	})
+	if err != nil || isDisputed || len(diff.peerEntries) == 0 {
+		return isMismatch || isDisputed, err
+	}
+	return isMismatch, c.restoreKeys(diff.peerEntries)
+}
+
+// restoreKeys requires applyMutex.
+func (c contentComparer) restoreKeys(entries []peerEntry) error {
+	if err := c.BeforeRestore(len(entries)); err != nil {
+		return err
+	}
+	return c.store.useDatabase(func(database *pebble.DB) (err error) {
 		batch := database.NewBatch()
 		defer batch.Close()
 		for _, entry := range entries {

@@ -31,20 +31,8 @@ func (s *salvager) derivePage(section section, maxBytes int) (*pb.Page, error) {
 	}
 	sorter := &pageSorter{KeyRange: section.KeyRange, maxBytes: maxBytes}
 	sorter.End = getLowerKey(section.End, makePeriodRange(prefix).End)
-	var queue writeQueue
-	addKeys := func(record *world.Record, encoded []byte) error {
-		if summary := appendStoredSummary(nil, record, len(encoded)); len(summary) > 0 {
-			sorter.addKey(appendRecordKey(nil, prefixSummary, uid, record.AgentStep), summary)
-		}
-		queue.addMessages(uid, record)
-		for _, queued := range queue.messages {
-			sorter.addKey(appendMessageKey(nil, prefixMessage, uid, queued.mailboxKey), queued.body)
-		}
-		queue.clearRecords()
-		return nil
-	}
 	err := s.visitRange(makePeriodRange(prefixRecord), func(_, value []byte) error {
-		return decodeRecords(value, addKeys)
+		return deriveEntries(uid, value, sorter.addKey)
 	})
 	sorter.sortEntries()
 	page := &pb.Page{End: sorter.End, AppliedIndex: s.store.GetAppliedIndex()}
@@ -52,6 +40,21 @@ func (s *salvager) derivePage(section section, maxBytes int) (*pb.Page, error) {
 		page.Keys, page.Values = append(page.Keys, entry.key), append(page.Values, entry.value)
 	}
 	return page, err
+}
+
+// deriveEntries passes the summaries and index entries of encoded records to addEntry.
+func deriveEntries(uid world.RunUID, records []byte, addEntry func(key, value []byte)) error {
+	return decodeRecords(records, func(record *world.Record, encoded []byte) error {
+		if summary := appendStoredSummary(nil, record, len(encoded)); len(summary) > 0 {
+			addEntry(appendRecordKey(nil, prefixSummary, uid, record.AgentStep), summary)
+		}
+		var queue writeQueue
+		queue.addMessages(uid, record)
+		for _, queued := range queue.messages {
+			addEntry(appendMessageKey(nil, prefixMessage, uid, queued.mailboxKey), queued.body)
+		}
+		return nil
+	})
 }
 
 // pageSorter collects the keys within its range in any order. It lowers the end of the range to stay below maxBytes.
@@ -62,6 +65,10 @@ type pageSorter struct {
 }
 
 type pageEntry struct{ key, value []byte }
+
+func (entry pageEntry) equals(other pageEntry) bool {
+	return bytes.Equal(entry.key, other.key) && bytes.Equal(entry.value, other.value)
+}
 
 func (sorter *pageSorter) addKey(key, value []byte) {
 	if bytes.Compare(key, sorter.Start) < 0 || bytes.Compare(key, sorter.End) >= 0 {

@@ -141,9 +141,13 @@ func (store *Store) ReadMessages(request *pb.ReadMessagesRequest) (*pb.MessageLi
 			return err
 		}
 		reader.run, reader.messages = run, nil
-		return store.readRun(run, reader.lastStep, func(database *pebble.DB) error {
+		err := store.readRun(run, reader.lastStep, func(database *pebble.DB) error {
 			return reader.readMailboxes(database, request.GetCursors())
 		})
+		if err != nil || !request.GetVerifiesMessages() || run.rewindGeneration == 0 {
+			return err
+		}
+		return store.verifyMessages(run, reader.messages)
 	})
 	return &pb.MessageList{Messages: reader.messages}, err
 }

@@ -28,7 +28,9 @@ func (s *salvager) repairValues(path string) error {
 		var gap valueGap
 		gap, keys.Start, err = s.findValueGap(keys)
 		if err == nil && len(gap.wrongKeys) > 0 {
-			err = s.fillValueGap(gap)
+			if err = s.fillValueGap(gap); err == nil {
+				err = s.completeRange(gap.KeyRange)
+			}
 		}
 		if s.ctx.Err() != nil {
 			return cmp.Or(err, s.store.damage.getCause(path))
