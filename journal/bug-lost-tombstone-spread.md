@@ -29,3 +29,4 @@ leaves that to the operator. A repair while the intact replica is down takes the
 **Cost.** Nothing while replicas agree. A request has one more field. A store with a discarded key stops serving once a comparison finds it.
 
 **Tests.** `discarded_test.go` in the record store, and `TestAReadReturnsNoMessageThatARewindHasDiscarded`.
+`TestScan_ReturnsNoRecordThatARewindHasDeleted` is expected to fail.

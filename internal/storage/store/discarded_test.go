@@ -13,6 +13,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
 )
 
 // openRewound returns a store whose run was rewound from step 9 to 2, and the entries that this has deleted for good.
@@ -154,4 +155,16 @@ func TestReadMessages_VerifiesThatNoRewindHasDiscardedThem(t *testing.T) {
 	setEntry(t, store, discarded[index])
 	_, err = store.ReadMessages(request)
 	require.ErrorIs(t, err, statemachine.ErrWrongContent)
+}
+
+func TestScan_ReturnsNoRecordThatARewindHasDeleted(t *testing.T) {
+	store, discarded := openRewound(t)
+	step := world.AgentStep{Step: 4} // It lies within the span of agent 0.
+	expected, err := scanRecords(store, testUID, step.Step, step.Step)
+	require.NoError(t, err)
+	key := appendRecordKey(nil, prefixRecord, testUID, step)
+	index := slices.IndexFunc(discarded, func(entry pageEntry) bool { return slices.Equal(entry.key, key) })
+	setEntry(t, store, discarded[index])
+	actual, err := scanRecords(store, testUID, step.Step, step.Step)
+	require.True(knownbug.ExpectFailure(t), err != nil || slices.Equal(expected, actual), "the scan has changed")
 }
