@@ -108,3 +108,22 @@ func TestRerunFollowsALongChainWithinABudget(t *testing.T) {
 		})
 	}
 }
+
+func TestRerunOfAFullyReusedForkKeepsAUsageBudget(t *testing.T) {
+	c := startCluster(t)
+	var callCount atomic.Int64
+	settings := startMeteredModel(t, func(*modelCall) object {
+		callCount.Add(1)
+		return object{"tokens": 10}
+	})
+	c.completeRun("origin", buildScenario(buildAgents(2, nil), 5, settings))
+	fork := buildFork(object{"run": "origin", "step": 1, "reuse": true}, 5, settings)
+	c.completeRun("fork", fork, "--set", "model.budget.tokens=50")
+	callCount.Store(0)
+	require.Contains(t, c.tryCommand("verify", "fork", "--rerun").stderr, "or set max_usage_per_call")
+	c.submitRun("fork", fork, "--set", "model.budget.tokens=50", "--set", "model.max_usage_per_call.tokens=10")
+	c.runCommand("verify", "fork", "--rerun", "--sample", "3")
+	require.EqualValues(t, 3, callCount.Load())
+	require.NotZero(t, c.tryCommand("verify", "fork", "--rerun").exitCode)
+	require.LessOrEqual(t, callCount.Load(), int64(5))
+}

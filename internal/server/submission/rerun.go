@@ -56,9 +56,10 @@ func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRer
 	}
 	for _, name := range slices.Sorted(maps.Keys(model.GetBudget())) {
 		spending := entry.ComputeSpending(name, progress)
-		if !spending.IsReported {
+		if !spending.IsReported && spending.MaxCost == 0 {
 			return status.Errorf(codes.FailedPrecondition,
-				"no response has reported %q, so its budget cannot limit the rerun; correct or remove it", name)
+				"no response has reported %q to this run, so its budget cannot limit the rerun; "+
+					"correct or remove it, or set max_usage_per_call", name)
 		}
 		remaining := max(0, spending.Limit-spending.EstimateTotal())
 		meanCost := max(spending.GetMeanCost(), request.GetExpectedUsage()[name]/float64(request.GetCallCount()))
