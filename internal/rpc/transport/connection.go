@@ -105,7 +105,13 @@ func (connection *Connection) NewStream(
 		return nil, err
 	}
 	options = append(options, grpc.OnFinish(connection.observeResult))
-	return connection.waitForChannel(ctx, method).NewStream(ctx, description, method, options...)
+	stream, err := connection.waitForChannel(ctx, method).NewStream(ctx, description, method, options...)
+	if err == nil && description.ClientStreams {
+		// This call disables gRPC's transparent retry. Otherwise a receive can reopen a stream whose headers were never
+		// written, after a send on it has returned io.EOF. Its sender would wait forever for the status.
+		_ = stream.Context()
+	}
+	return stream, err
 }
 
 func (connection *Connection) observeResult(err error) {
