@@ -39,9 +39,4 @@ why an election is slow, so peers send the copies even if all links work, until 
 vote, and never relayed. One live voter with a greater log now suffices
 (`TestALaggingCenterRelaysAlthoughItHearsAVoterThatCannotHearIt`).
 
-**Still open.** On a slow link, the interim leader's second ends before its entries arrive. With a lag of 3 MB at 4 Mbit/s, the same tester saw
-elections repeat for 100 s in 3 of 3 runs, against 18 s with a stable leader. The run did not continue within 30 s of the other link's return either, probably
-because appends of old terms filled the slow one. No fix was tried. `TestARelayBecomesTheLeaderIfEachAppendTakesSecondsToReachIt` is expected to fail.
-
-**Cost of the one-way rule.** If four of five replicas restart and the greatest log reaches only one of them, the relay now precedes a direct election.
-Progress took 4.8 to 5.0 s instead of 3.8 to 4.0 s, in four runs each.
+**A slow link** and **a restart** needed [further fixes](bug-relayed-elections-repeated.md).

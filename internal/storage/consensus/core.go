@@ -56,8 +56,7 @@ type Core struct {
 	isRestartDue bool
 	isRemoved    bool
 	isSuperseded bool
-	// blockedTicks counts for how long isElectionBlocked has held.
-	blockedTicks int
+	relayTimer   relayTimer
 	// haltError, unless nil, stops the replica at haltTick.
 	haltError error
 	haltTick  int

@@ -70,3 +70,15 @@ func TestLeaderWithoutALinkToTheTargetOfAMoveHandsOverUntilTheMoveEnds(t *testin
 	group.replicas[4].isDiskStalled = false
 	group.requireSettled()
 }
+
+func TestLeaderDoesNotHandOverToAPreferredReplicaThatReachesNoQuorum(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3, 4, 5)
+	for _, replica := range group.listRunning() {
+		replica.handover.isRebalancing = true
+	}
+	group.cutLinks([2]uint64{2, 3}, [2]uint64{2, 4}, [2]uint64{2, 5})
+	group.setPlacement(Placement{Nodes: []uint64{2, 1, 3, 4, 5}})
+	require.False(t, group.runUntil(3*rebalanceTimeoutTicks, func() bool { return !group.replicas[1].isLeading() }))
+	group.cutLinks()
+	require.True(t, group.runUntil(2*rebalanceTimeoutTicks, group.replicas[2].isLeading))
+}

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"outstep/internal/pb"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestFiveReplicasElectALeaderIfOnlyALaggingOneReachesAMajority(t *testing.T) {
@@ -84,7 +84,52 @@ func TestARelayBecomesTheLeaderIfEachAppendTakesSecondsToReachIt(t *testing.T) {
 		delete(delayed, group.roundCount)
 		return group.replicas[1].isLeading()
 	})
-	require.True(knownbug.ExpectFailure(t), isLeading)
+	require.True(t, isLeading)
+}
+
+func TestAnInterimLeaderDoesNotRepeatEntriesThatAreInTransitToItsRelay(t *testing.T) {
+	group := startWithDivergedCenter(t)
+	isCut, countsByTerm := group.isDropped, map[uint64]int{}
+	group.isDropped = func(message *pb.ReplicaMessage) bool {
+		if message.To != 1 || raftpb.MessageType(message.Raft.GetType()) != raftpb.MsgApp {
+			return isCut(message)
+		}
+		if len(message.Raft.EntryData) > 0 {
+			countsByTerm[message.Raft.Term]++
+		}
+		return countsByTerm[message.Raft.Term] > 0 // Later appends queue behind the entries.
+	}
+	group.runTicks(3 * relayDelayTicks)
+	require.NotEmpty(t, countsByTerm)
+	for term, count := range countsByTerm {
+		require.Equal(t, 1, count, "appends with entries in term %d", term)
+	}
+}
+
+func TestALeaderRebuildsItsFormerRelayOnAnEmptyDisk(t *testing.T) {
+	group := startWithDivergedCenter(t)
+	require.True(t, group.runUntil(5*ticksPerSecond, func() bool { return group.replicas[1].self.leaderNodeID > 1 }))
+	group.cutLinks()
+	group.startEmpty(2, 3)
+	group.requireSettled()
+	require.False(t, group.replicas[1].isLeading())
+	group.startEmpty(1)
+	group.requireSettled()
+}
+
+func TestARelayLeavesTimeForADirectElectionAfterARestart(t *testing.T) {
+	const center, longest = 2, 3
+	group := startScriptedGroup(t, 1, 2, 3, 4, 5)
+	group.cutLinks([2]uint64{1, center}, [2]uint64{1, 4}, [2]uint64{1, 5})
+	group.replicas[1].proposeRecord()
+	group.runTicks(2)
+	group.stopReplica(1)
+	for id := uint64(2); id <= 5; id++ {
+		group.restartReplica(id, group.stopReplica(id))
+	}
+	group.cutLinks([2]uint64{longest, 4}, [2]uint64{longest, 5})
+	require.True(t, group.runUntil(5*ticksPerSecond, func() bool { return group.replicas[center].self.leader != 0 }))
+	require.NotEqualValues(t, longest, group.replicas[center].self.leaderNodeID)
 }
 
 func TestRelayingEndsWithTheElection(t *testing.T) {

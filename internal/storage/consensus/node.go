@@ -173,6 +173,7 @@ func (c *Core) observeLeader(leader uint64, state raft.StateType) {
 		c.founding.observeLossOfLeader()
 	}
 	self.leader, self.leaderNodeID, self.raftState = leader, leaderNodeID, state
+	c.sessions.recordRelays()
 	c.handover.resetTimers()
 	c.proposals.failAll()
 	c.reads.observeLeader()

@@ -20,6 +20,9 @@ func (s *sender) sendRaftMessage(message *raftpb.Message) {
 		s.self.node.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 	}
 	peer := s.sessions.findByRaftID(message.GetTo())
+	if peer != nil && message.GetType() == raftpb.MsgApp && s.isProbingRelay(peer) {
+		message.Entries = nil
+	}
 	if peer != nil && (message.GetType() != raftpb.MsgApp || !s.deferAppend(peer, message)) {
 		s.sendLoadedMessage(peer, message)
 	}

@@ -43,6 +43,8 @@ type peer struct {
 	admission, ownAdmission pb.Admission
 
 	isRequired, isStatusDue bool
+	// relayRaftID is raftID as of the latest change of the term or the leader if the peer was a relay, or raft.None.
+	relayRaftID uint64
 	// The ticks of the latest status, the latest Raft message, and the latest need of either side for the session.
 	statusTick, raftTick, requiredTick int
 
@@ -139,6 +141,13 @@ func (t *sessionTable) isResponsive(raftID uint64) bool {
 
 func (t *sessionTable) hasResponsiveQuorum() bool {
 	return hasQuorum(t.self.configuration, func(voter *pb.ShardMember) bool { return t.isResponsive(voter.RaftId) })
+}
+
+// hasLiveQuorum reports whether this replica and its live peers are a majority of the voters of configuration.
+func (t *sessionTable) hasLiveQuorum(configuration *pb.ShardConfiguration) bool {
+	return hasQuorum(configuration, func(voter *pb.ShardMember) bool {
+		return voter.RaftId == t.self.raftID || t.isLive(t.findByRaftID(voter.RaftId))
+	})
 }
 
 // getReplicatedIndex returns the index up to which no required peer needs the log.

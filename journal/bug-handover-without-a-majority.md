@@ -1,0 +1,15 @@
+# A leader handed over, again and again, to a replica without a majority
+
+**Found by** a model tester of recorded histories. Release 68348cc5 shows it too.
+
+**How it showed.** Of five servers with five replicas, only one had links to the others. Every 3 s it handed each shard to its preferred leader, which could not
+win. With five shards there were 28 handovers and 8.7 s of stalls in 25 s.
+
+**Cause.** The choice of a successor did not ask whether that replica reaches a majority.
+
+**Fix.** A replica offers to campaign only while it hears a majority of the voters. That applies to every reason for a handover. The tester's script then showed no
+handover and no stall in 25 s.
+
+**Limit.** A replica cannot tell that peers which it hears no longer hear it, so one-way links to most of its peers can still cause such handovers.
+
+**Test.** `TestLeaderDoesNotHandOverToAPreferredReplicaThatReachesNoQuorum`.
