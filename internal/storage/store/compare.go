@@ -138,7 +138,7 @@ func (c contentComparer) comparePage(section section) error {
 func (c contentComparer) findDifferences(
 	section section, own *pb.Page, read statemachine.PageReader,
 ) (diff pageDifference) {
-	if own.GetRun() != nil {
+	if section.run != nil && own.GetRun() != nil {
 		section.run = newRun(c.store.config, own.GetRun(), nil)
 	}
 	ownSection, request := section, c.makePageRequest(section)

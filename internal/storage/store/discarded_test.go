@@ -2,12 +2,14 @@ package store
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
@@ -167,4 +169,20 @@ func TestScan_ReturnsNoRecordThatARewindHasDeleted(t *testing.T) {
 	setEntry(t, store, discarded[index])
 	actual, err := scanRecords(store, testUID, step.Step, step.Step)
 	require.True(knownbug.ExpectFailure(t), err != nil || slices.Equal(expected, actual), "the scan has changed")
+}
+
+func TestCompareContent_FindsNoDifferenceBetweenIntactStoresAtAnyIndexes(t *testing.T) {
+	random := rand.New(rand.NewPCG(48, 1))
+	log := drawLog(random)
+	require.True(t, slices.ContainsFunc(log, func(command *pb.Command) bool { return command.GetRewindRun() != nil }))
+	stores := []*Store{openStore(t, makeConfig(vfs.NewMem())), openStore(t, makeConfig(vfs.NewMem()))}
+	for turn := 0; int(stores[turn].GetAppliedIndex()) < len(log); turn = 1 - turn {
+		remaining := log[stores[turn].GetAppliedIndex():]
+		applyCommands(t, stores[turn], remaining[:min(len(remaining), 10+random.IntN(20))]...)
+		for index, store := range stores {
+			require.NoError(t, store.CompareContent(t.Context(), &statemachine.Comparison{
+				Peers: listPeers(stores[1-index]), BeforeRestore: func(int) error { return assert.AnError },
+			}))
+		}
+	}
 }
