@@ -19,13 +19,20 @@ checks a path only once.
 **Other sources of modules.** A model tester of the clients got two versions into one run from an editable installation and from a zip file. The hook asked
 only the finder of `sys.path`, and took an archive's member for a module without a file. It now asks every later finder, and reads members.
 
-**Files that are executed without an import,** as with `spec_from_file_location` or `runpy`, bypass every import hook. An audit hook now claims the file of
-each code object before `exec` runs it (the cases `load_directly` and `run_file`). A periodic comparison would come after the first answers.
-Steps often execute code that they have generated, so a file that the process has written or renamed is exempt
-(`test_steps_of_two_processes_may_write_and_execute_one_file`). A module that was loaded at startup without an entry in `sys.modules` was missed too, and
-is now found by its spec (`test_replacement_does_not_load_another_version_of_an_unregistered_module`). The hook runs for every audit event, and `id()`
-raises one. In three alternating runs, `copy.deepcopy` of 50 neighbors took 170, 174 and 175 µs without it, and 308, 449 and 316 µs with it. A bound
-method as the hook took 782 to 1,015 µs. Wrapping the loader would cost nothing, but sees neither `runpy` nor which files a step has written.
+**Remaining.** A step that executes a file itself, as with `spec_from_file_location`, bypasses every import hook. A periodic comparison was rejected on paper,
+since it would come after the first answers. The case `load_directly` in `test_sources.py` is expected to fail.
+
+**A failed attempt.** An audit hook claimed the file of each code object before `exec` ran it, unless the process had written that file. It fixed
+`load_directly`, but a model tester of the fix found that it broke services that had worked, so it was undone.
+
+| Service | Without the hook | With it |
+| --- | --- | --- |
+| Each process writes the same `policy.py` at startup and executes it. Both are killed. | 10 of 10 later calls answered | 0 of 10 |
+| A step has a subprocess generate a file, and executes it. | 20 of 20 calls answered | A process exits, and is not replaced. |
+| `copy.deepcopy` of 50 neighbors, in three alternating runs | 170, 174 and 175 µs | 308, 449 and 316 µs |
+
+Ignoring the modification time corrects the first row. Nothing corrects the second, since a process cannot tell a subprocess's write from a user's edit.
+Wrapping the loader would avoid the third, but sees neither `runpy` nor which files a step has written.
 
 **Tests.** `test_child_is_not_replaced_after_a_change_of_a_module_that_a_step_imports`,
 `test_child_is_not_replaced_after_a_change_that_keeps_the_time_and_size` and `test_replacement_exits_if_a_module_changes_during_its_startup`, and `test_sources.py`.

@@ -1,7 +1,6 @@
 """Detects whether a new process would run other code than the existing ones."""
 
 import contextlib
-import gc
 import hashlib
 import json
 import os
@@ -13,7 +12,6 @@ from collections.abc import Sequence
 from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import ModuleType
-from typing import Any
 
 from ._execution import logger
 
@@ -47,15 +45,6 @@ def _get_version(path: str) -> tuple[str, float, int]:
         return "", 0, 0
 
 
-def _resolve_source_path(filename: Any) -> str:
-    """Return "" unless `filename` is the path of a Python file."""
-    try:
-        path = os.fsdecode(filename)
-        return os.path.abspath(path) if path.endswith(".py") else ""
-    except (TypeError, OSError):  # a descriptor, or a working directory that was removed
-        return ""
-
-
 class SourceLog:
     """The versions of the modules that any process of a service has loaded, a file for each."""
 
@@ -63,57 +52,29 @@ class SourceLog:
         self._directory = directory
         self._versions: dict[str, tuple[str, float, int]] = {}
         self._module_count = 0
-        # Files that were executed, with or without an entry in sys.modules.
-        self._executed_paths: set[str] = set()
-        self._written_paths: set[str] = set()
         self._claimed_paths: set[str] = set()
         # Each search in progress, as a thread id, a module name and the id of a finder.
         self._searches: set[tuple[int, str, int]] = set()
 
     def record_modules(self) -> None:
-        if self._module_count == len(sys.modules) + len(self._executed_paths):
+        if self._module_count == len(sys.modules):
             return
         modules = list(sys.modules.values())
-        # Reading __dict__ does not trigger a lazy module's __getattr__.
-        paths = [getattr(module, "__dict__", {}).get("__file__") for module in modules]
-        paths += self._executed_paths
-        for path in paths:
+        for module in modules:
+            # Reading __dict__ does not trigger a lazy module's __getattr__.
+            path = getattr(module, "__dict__", {}).get("__file__")
             if isinstance(path, str) and path not in self._versions:
                 self._versions[path] = _get_version(path)
         staged_path = self._directory / f"{os.getpid()}.staged"
         staged_path.write_text(json.dumps(self._versions))
         staged_path.replace(staged_path.with_suffix(".sources"))
-        self._module_count = len(paths)
+        self._module_count = len(modules)
 
     def claim_modules(self) -> None:
         """Exit if a loaded module differs from that of another process."""
         self.record_modules()
         for path in self._versions:
             self._claim_content(path)
-
-    def watch_executions(self) -> None:
-        """Also compare the files that are executed without an import, from startup on."""
-        for spec in gc.get_objects():
-            if type(spec) is ModuleSpec and spec.has_location and spec.name not in sys.modules:
-                self._claim_execution(spec.origin)
-
-        # This runs even for id(). A bound method would be several times as slow.
-        def handle_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
-            if event == "exec":
-                self._claim_execution(getattr(arguments[0], "co_filename", None))
-            elif event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR):
-                self._written_paths.add(_resolve_source_path(arguments[0]))
-            elif event == "os.rename":
-                self._written_paths.add(_resolve_source_path(arguments[1]))
-
-        sys.addaudithook(handle_audit_event)
-
-    def _claim_execution(self, filename: object) -> None:
-        """A file that this process has written is a step's data, which may differ in each call."""
-        path = _resolve_source_path(filename)
-        if path and path not in self._written_paths:
-            self._claim_content(path)
-            self._executed_paths.add(path)
 
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None

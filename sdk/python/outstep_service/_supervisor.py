@@ -159,7 +159,6 @@ async def serve_as_child(step: StepFunction, settings: Settings, assignment: str
     sources = SourceLog(Path(directory))
     if is_replacement and (path := sources.find_changed_path(os.getppid())) is not None:
         sys.exit(f"Process {index} is not replaced because {path!r} has changed.")
-    sources.watch_executions()
     sources.claim_modules()
     sys.meta_path.insert(0, sources)
     for descriptor in descriptors:

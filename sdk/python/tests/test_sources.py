@@ -75,7 +75,7 @@ def test_step_may_rewrite_and_import_its_own_module_again(start_service: StartSe
 
 
 LOADING_PROGRAM = """
-    import importlib.util, runpy, types
+    import importlib.util
 
     class EditableFinder:
         def find_spec(self, name, path, target=None):
@@ -113,16 +113,24 @@ LOADING_PROGRAM = """
         spec.loader.exec_module(module)
         return module
 
-    def run_file():
-        return types.SimpleNamespace(**runpy.run_path("helper.py"))
-
     def step(request):
         return {"output": [os.getpid(), LOAD().VERSION]}
     """
 
 
 @pytest.mark.parametrize(
-    "function_name", ["load_editable", "load_zipped", "load_wrapped", "load_directly", "run_file"]
+    "function_name",
+    [
+        "load_editable",
+        "load_zipped",
+        "load_wrapped",
+        pytest.param(
+            "load_directly",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.RaisesExc(AssertionError, match="served two versions")
+            ),
+        ),
+    ],
 )
 def test_step_does_not_load_another_version_from_outside_the_path_directories(
     start_service: StartService, function_name: str
@@ -161,47 +169,3 @@ def test_service_starts_beside_a_finder_that_asks_all_other_finders(
     """
     service = start_service(source, "--processes=2")
     assert json.loads(service.call_step()[1]) == {"output": "colorsys"}
-
-
-@pytest.mark.parametrize("written_name", ["skill.py", "skill.staged"])
-def test_steps_of_two_processes_may_write_and_execute_one_file(
-    start_service: StartService, written_name: str
-) -> None:
-    source = f"""
-        import pathlib, runpy
-
-        def step(request):
-            path = pathlib.Path("{written_name}")
-            path.write_text("PID = " + str(os.getpid()))
-            if path.suffix != ".py":
-                path.replace("skill.py")
-            return dict(output=runpy.run_path("skill.py")["PID"])
-        """
-    service = start_service(source, "--processes=2")
-    first_pid = json.loads(service.call_step()[1])["output"]
-    os.kill(first_pid, signal.SIGSTOP)
-    assert json.loads(service.call_step()[1])["output"] != first_pid
-
-
-def test_replacement_does_not_load_another_version_of_an_unregistered_module(
-    start_service: StartService,
-) -> None:
-    source = """
-        import importlib.util
-
-        sys.dont_write_bytecode = True
-        if not os.path.exists("helper.py"):  # the supervisor runs first
-            with open("helper.py", "w") as file:
-                file.write("VERSION = 1")
-        spec = importlib.util.spec_from_file_location("helper", "helper.py")
-        helper = importlib.util.module_from_spec(spec)
-        spec.loader.exec_module(helper)
-
-        def step(request):
-            return {"output": os.getpid()}
-        """
-    service = start_service(source, "--processes=2")
-    pid = json.loads(service.call_step()[1])["output"]
-    (service.directory / "helper.py").write_text("VERSION = 22")
-    os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: "helper.py' has changed" in service.read_log())
