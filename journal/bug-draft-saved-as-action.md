@@ -61,3 +61,8 @@ of ten languages, now covers everything up to a label such as `Final answer:`. A
 reasoning lists options too. The new rule only adds refusals. A reply with a section `Draft` and then a plain `Action:` costs a retry.
 A model tester of the clients added `***Draft***` and `**Option 1:** **Leave**`, which the correction for two bold fields had let through.
 A distant heading with any other word is still missed, so `TestADraftIsRefusedSomeLinesBelowAHeadingInAnUnlistedLanguage` is expected to fail.
+
+**False refusals.** A model tester of that change paused runs with replies that earlier versions had saved. The rule for a bold title matched the sentence
+`Option 2 is the **best choice**.`, the price `- Draft: 3` opened a section, and `My final answer is:` or `<final_answer>` did not end one, although
+`Not final` did. A title must now follow a bold number directly, and a final label may have further known words but no negation
+(`TestReply_SentenceOrListItemOpensNoSection` and `TestReply_OnlyAnAffirmedFinalLabelEndsADraftSection`). A plain `## Answer` below `## Draft` still costs a retry.

@@ -7,6 +7,8 @@ import (
 	"unicode"
 )
 
+const candidateNames = `(?:option|candidate|alternative|example)`
+
 var (
 	// leadInPattern matches the text after the last line break, end of a sentence or token such as <|message|>.
 	leadInPattern = regexp.MustCompile(`[^\n.!?…。！？؟।|]*\z`)
@@ -20,11 +22,18 @@ var (
 		`(?: (?:action|answer|reply|response|json|\pL|\(.*\)))?[^\pL\n]*$`)
 	// candidateSectionPattern matches a line that only names a candidate, if one paragraph of fields is all that
 	// follows. Ordinary reasoning lists candidates too, before it states its choice.
-	candidateSectionPattern = regexp.MustCompile(`(?im)^[^\pL\n]*(?:option|candidate|alternative|example)` +
-		`(?: \pL| \d.*\*\*)?\PL*(?:\n.*[:：].*)*\PL*\z`)
+	candidateSectionPattern = regexp.MustCompile(`(?im)^(?:[^\pL\n]*` + candidateNames + `(?: \pL)?|` +
+		`\*\*` + candidateNames + ` \d+:?\*\*:? \*\*[^*\n]*\*\*)\PL*(?:\n.*[:：].*)*\PL*\z`)
 	// finalLabelPattern matches the text up to the last label that ends such a section.
 	finalLabelPattern = regexp.MustCompile(`(?im)\A(?s:.*)(?:\bfinale?|revised|endgültige|definitiva|` +
-		`итоговый|окончательный|最终|最終|최종) ?\pL*[ *_\r]*(?:[:：]|$)`)
+		`итоговый|окончательный|最终|最終|최종|\bhere(?:['’]s| is) (?:my|the) final[\pL ]*\.)` +
+		` ?\pL*(?: \(?(?:is|json|object|output|answer|action)\)?)*[ *_\r]*(?:[:：]|$)`)
+	// finalTagPattern matches a tag that has the effect of such a label.
+	finalTagPattern = regexp.MustCompile(`(?i)<final(?:_answer)?>`)
+	// negatedFinalPattern matches a word of finalLabelPattern that is negated or postponed.
+	negatedFinalPattern = regexp.MustCompile(`(?i)(?:\bnot|n['’]t|\bto be) (?:yet |my |the )*(?:final|revised)`)
+	// numericItemPattern matches a list item with a numeric value, such as a price, which is no heading.
+	numericItemPattern = regexp.MustCompile(`(?m)^ *[-*•] .*[:：][^\pL\n]*\d[^\pL\n]*$`)
 	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.
 	innerPeriodPattern = regexp.MustCompile(`\b(?:Mrs?|Ms|Dr|Prof|St)\.|\.( *[\p{Ll}\d])`)
 	// labelWordPattern matches a number, a word, or about as much of a script that has no spaces.
@@ -55,8 +64,9 @@ func splitLabelWords(text string) []string {
 // endsInDraftSection reports whether the end of text is under a heading that is known to mark a draft. An unknown one
 // cannot count at that distance, because ordinary reasoning has headings too.
 func endsInDraftSection(text string) bool {
-	text = finalLabelPattern.ReplaceAllString(text, "")
-	return draftSectionPattern.MatchString(text) || candidateSectionPattern.MatchString(text)
+	text = finalLabelPattern.ReplaceAllString(negatedFinalPattern.ReplaceAllString(text, "not"), "")
+	return draftSectionPattern.MatchString(numericItemPattern.ReplaceAllString(text, "")) ||
+		candidateSectionPattern.MatchString(text)
 }
 
 // endsWithUnknownLabel reports whether text ends with a few words that form no sentence, and that name neither the

@@ -57,3 +57,25 @@ func TestReply_ObjectAfterOrdinaryReasoningIsAccepted(t *testing.T) {
 		"**Option 1:** go home\n**Option 2:** greet Bo\nAction: @", "<think>\nDraft:\nI could wave.\n</think>\n@",
 	)
 }
+
+func TestReply_SentenceOrListItemOpensNoSection(t *testing.T) {
+	checkLabeledReplies(t, true,
+		"Option 1 is best because I am **hungry**.\n@", "Option 2 is the **best choice**.\n\nHere is my action:\n@",
+		"**Option 2** is the **best choice**.\n@",
+		"Option 1: **leave**\nOption 2: **stay**\n\nI choose the first, so here is my action:\n@",
+		"Bo offers these drinks:\n- Cider: 2\n- Draft: 3\nI will buy a cider.\nAction: @",
+	)
+}
+
+func TestReply_OnlyAnAffirmedFinalLabelEndsADraftSection(t *testing.T) {
+	const draft = "Draft:\nI could wave.\n"
+	checkLabeledReplies(t, true,
+		draft+"My final answer is:\n@", draft+"Here is the final JSON object:\n@", draft+"Here is my final answer.\n@",
+		draft+"## Final JSON Output\n@", draft+"Final answer (JSON):\n@", draft+"<final_answer>@</final_answer>",
+		draft+"I do not want to wait, so here is my final answer:\n@",
+	)
+	checkLabeledReplies(t, false,
+		"Draft\nNot final\nAction: @", "Draft\nTo be revised later\nAction: @", draft+"This is not my final answer:\n@",
+		draft+"I will think before my final answer.\n@", draft+"<answer>@</answer>", "- Draft 2:\nI could wave.\n@",
+	)
+}

@@ -180,7 +180,7 @@ func checkProse(before, after string, format replyFormat) error {
 	removeMarkup := func(text string) string {
 		return fencePattern.ReplaceAllString(tagPattern.ReplaceAllString(text, "\n"), "")
 	}
-	leadIn := removeMarkup(openingFencePattern.ReplaceAllString(before, ""))
+	leadIn := openingFencePattern.ReplaceAllString(before, "")
 	before, after = removeMarkup(before), removeMarkup(after)
 	for _, key := range keyPattern.FindAllStringSubmatch(before+"\n"+after, -1) {
 		if format.hasKey(strings.ToLower(key[2])) {
@@ -195,7 +195,8 @@ func checkProse(before, after string, format replyFormat) error {
 			withdrawalPattern.MatchString(after)) {
 		return errors.New("the text around the JSON object suggests a draft; reply with only the final action")
 	}
-	if format.revision >= 3 && (endsWithUnknownLabel(leadIn, format.agentID) || endsInDraftSection(leadIn)) {
+	if format.revision >= 3 && (endsWithUnknownLabel(removeMarkup(leadIn), format.agentID) ||
+		endsInDraftSection(removeMarkup(finalTagPattern.ReplaceAllString(leadIn, "\nfinal:\n")))) {
 		return errors.New("the JSON object has a label, which may mark a draft; reply with the final action, unlabeled")
 	}
 	if continuationPattern.MatchString(after) || lastWordPattern.MatchString(before) && wordPattern.MatchString(after) {
