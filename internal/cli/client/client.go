@@ -135,8 +135,8 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 	}
 	for remaining, restartCount := listRemaining(), 0; ; {
 		server := remaining[0]
-		// Each server gets one attempt even after the deadline, but no longer one than the first.
-		attemptTimeout := min(inactivityTimeout, max(client.inactivityTimeout, time.Until(deadline)))
+		// Each server gets one attempt even after the deadline, so attempts stop growing at client.Timeout.
+		attemptTimeout := min(inactivityTimeout, max(client.inactivityTimeout, client.Timeout))
 		err := client.sendConditionalAttempt(ctx, server, request, attemptTimeout)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error

@@ -79,6 +79,14 @@ func TestAttemptsAfterTheTimeoutGetNoLonger(t *testing.T) {
 	}
 }
 
+func TestAnAttemptMayLastAsLongAsTheTimeout(t *testing.T) {
+	client := newTestClient(t, serveNothing, serveNothing, serveNothing)
+	client.Timeout, client.inactivityTimeout = 40*time.Millisecond, 20*time.Millisecond
+	_, err := client.GetCluster(t.Context())
+	require.ErrorContains(t, err, "the server stopped responding for 40ms")
+	require.NotContains(t, err.Error(), "for 60ms")
+}
+
 func TestTheTokenIsNeverSentUnencryptedOffLoopback(t *testing.T) {
 	_, err := New([]string{"server.invalid:7400", "127.0.0.1:7400"}, transport.Security{Token: "secret"})
 	require.ErrorIs(t, err, transport.ErrInvalidConfig)
