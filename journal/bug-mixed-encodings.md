@@ -29,6 +29,11 @@ A UTF-8 file of one column is refused if it has a byte below 9, as every UTF-16 
 
 The last column is the cost, and a final line break avoids it. `TestFileOfOneColumnIsRefusedOnlyInTwoEncodings` covers the rule.
 
+A model tester of the fix reported that cost with ordinary names. A file whose last two rows end in Hiragana is now exempt. In 2,000 further random files
+of Hiragana ids, that lowered the refusals from 881 to 25, and no appended id of random Latin letters was accepted. One such as `r0c0` would be, in
+such a file only. Chinese characters have no exemption, because `anna` also spells two of them, so `TestUTF16IDThatSpellsAUTF8IDIsAccepted`
+is expected to fail.
+
 **Remaining.** A file with ids that are not Latin can have the same bytes as a valid one. `上阳` with the appended row `Nwm` is the id `上阳上海`, and
 some Chinese ids in UTF-16 are ASCII text. `TestShortUTF8RowAfterAnUnterminatedChineseIDIsRefused` is expected to fail.
 

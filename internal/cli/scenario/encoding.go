@@ -6,6 +6,8 @@ import (
 	"io"
 	"regexp"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 const tailBytes = 4096
@@ -19,7 +21,8 @@ var (
 	// utf8LinePattern matches CRLF, or a whole line of several ASCII cells.
 	utf8LinePattern = regexp.MustCompile(`\r\n|\n[ -~]+[,;\t|][\t -~]+\n`)
 	// controlPattern matches a byte that is in no id, but in each UTF-16 letter of scripts such as Cyrillic.
-	controlPattern = regexp.MustCompile(`[\x01-\x09\x0b\x0c\x0e-\x1f]`)
+	controlPattern      = regexp.MustCompile(`[\x01-\x09\x0b\x0c\x0e-\x1f]`)
+	hiraganaRowsPattern = regexp.MustCompile(`\p{Hiragana}\r?\n\p{Hiragana}{2,}\z`)
 )
 
 // encodingChecker fails at the end of a file to which rows were appended in the other supported encoding.
@@ -53,7 +56,8 @@ func (checker *encodingChecker) isMixed() bool {
 			checker.hasOneColumn && bytes.ContainsFunc(checker.tail, isHighByte)
 	}
 	end := checker.tail[bytes.LastIndexByte(checker.tail, 0)+1:]
-	if checker.totalBytes%2 == 1 || checker.hasAppendedRow(end) || checker.hasOneColumn && hasAppendedID(end) {
+	if checker.totalBytes%2 == 1 || checker.hasAppendedRow(end) ||
+		checker.hasOneColumn && hasAppendedID(end) && !checker.endsInHiraganaRows() {
 		return true
 	}
 	_, lastLines, _ := bytes.Cut(end, []byte("\n")) // tail can begin inside a character
@@ -67,6 +71,14 @@ func (checker *encodingChecker) isMixed() bool {
 	rows := end[len(end)%2:] // without the second byte of a character
 	return (len(lastLines) > 0 || utf8.Valid(rows)) &&
 		bytes.Count(rows, []byte(checker.delimiter)) >= checker.delimiterCount
+}
+
+// endsInHiraganaRows reports whether the last two rows of a UTF-16 file of even length end in Hiragana. Most of these
+// letters are also two ASCII characters, but an appended id would have to be like r0c0 to continue such a file.
+func (checker *encodingChecker) endsInHiraganaRows() bool {
+	decoder := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewDecoder()
+	text, err := decoder.String(string(checker.head) + string(checker.tail))
+	return err == nil && hiraganaRowsPattern.MatchString(text)
 }
 
 // hasAppendedID is hasAppendedRow for a file of one column, where no delimiter is evidence. The UTF-8 text must either

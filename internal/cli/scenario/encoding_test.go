@@ -67,11 +67,14 @@ func TestFileOfOneColumnIsRefusedOnlyInTwoEncodings(t *testing.T) {
 		for _, text := range []string{
 			encodeText("\ufeffid\nada") + "\nbob", encodeText("\ufeffid\r\nada") + "\r\nbo",
 			encodeText("\ufeffid\nada\n") + "anna", encodeText("\ufeffid\nada\n") + "zoë",
+			encodeText("\ufeffid\nあい\n") + "anna", encodeText("\ufeffid\nあい") + "\nclara",
+			encodeText("\ufeffid\nada\n") + "r0c0", encodeText("\ufeffid\nada\n") + "0r0c",
 			encodeText("\ufeffid\n上阳") + "\nclara", "id\nada\n" + encodeText("bob"),
 			"id\nada\n" + encodeText("Иван"),
 		} {
 			assert.ErrorIs(t, scanCSVText(text), errMixedEncodings, "%q", text)
 		}
+		assert.NoError(t, scanCSVText(encodeText("\ufeffid\r\nゆき\r\nあおい")))
 		for _, lastRow := range []string{"bob", "zoë", "Иван", "Ελένη", "محمد", "Miloš", "さくら", "김민준", "山上\n"} {
 			assert.NoError(t, scanCSVText(encodeText("\ufeffid\nada\n"+lastRow)), lastRow)
 			assert.NoError(t, scanCSVText("id\nada\n"+lastRow), lastRow)

@@ -27,3 +27,10 @@ func TestShortUTF8RowAfterAnUnterminatedChineseIDIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(knownbug.ExpectFailure(t), scanCSVText(encoded+"\nNwm"), errMixedEncodings)
 }
+
+// The file has the same bytes as one with the appended id 0u-N.
+func TestUTF16IDThatSpellsAUTF8IDIsAccepted(t *testing.T) {
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id\nada\n田中")
+	require.NoError(t, err)
+	require.NoError(knownbug.ExpectFailure(t), scanCSVText(encoded))
+}
