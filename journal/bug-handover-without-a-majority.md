@@ -11,5 +11,6 @@ win. With five shards there were 28 handovers and 8.7 s of stalls in 25 s.
 handover and no stall in 25 s.
 
 **Limit.** A replica cannot tell that peers which it hears no longer hear it, so one-way links to most of its peers can still cause such handovers.
+`TestLeaderDoesNotHandOverToAPreferredReplicaThatNoQuorumHears` is expected to fail.
 
 **Test.** `TestLeaderDoesNotHandOverToAPreferredReplicaThatReachesNoQuorum`.

@@ -30,3 +30,7 @@ leaves that to the operator. A repair while the intact replica is down takes the
 
 **Tests.** `discarded_test.go` in the record store, and `TestAReadReturnsNoMessageThatARewindHasDiscarded`.
 `TestScan_ReturnsNoRecordThatARewindHasDeleted` is expected to fail.
+
+**A second path.** The same tester saw a discarded message enter an inbox after a restart, so that wrong steps were saved, in 7 of 10 runs
+before the fix and 2 of 6 with 68348cc5. The fix checks a list only if another replica answers within 1 s, so
+`TestAReadReturnsNoDiscardedMessageWhileTheOtherReplicasAreSilent` is expected to fail.
