@@ -22,9 +22,12 @@ The empty server still copies one of the two versions, since nothing tells which
 | An unbounded comparison at every receiver | It takes about 13 s for each GB, in which the leader's log can move past the checkpoint, again and again. |
 | Keeping every replaced store | It would double the disk use after each long outage. |
 
-**What remains.** A replica that is down or silent during the copy, and in no known conflict, is not compared.
-`TestRepair_NewReplicaCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages` and
-`TestRepair_NewReplicaCopiesNoValueWithoutAChecksumWhileThePeersAreDown` are expected to fail. Of the stores that were too
+**A copy without any comparison.** If all other replicas were down or silent, a learner still got its copy. It cannot be promoted without another
+voter anyway, so the comparison now stops at the first page that no other voter supplies, and continues there at the next request. It does not wait if all
+live voters are damaged or far behind. `TestRepair_NewReplicaWaitsForAComparisonWithAnotherVoter` shows it.
+
+**What remains.** A lagging voter gets its copy although the third replica is down, because the shard has no quorum without it. If the sender lacks a
+key that the voter never had, both lack it. `TestRepair_LaggingVoterCopiesNoStoreThatLacksAKeyWhileTheThirdIsDown` is expected to fail. Of the stores that were too
 large to compare locally, only the latest is kept, in `damaged/state`.
 
 The local comparison at first [kept a replica from catching up](bug-comparison-prevented-catching-up.md).

@@ -29,6 +29,7 @@ part of a table that it cannot read. `TestRepair_LostTableIsRefilledAsFarAsALagg
 | Excise only the keys below the first lost one, and ingest their replacements | The excision opens the table to bound its remainder, and fails. |
 | Write those keys over a range deletion, in a newer table | All 1,750 keys were written, and every read of them still failed. An iterator opens each table that overlaps its bounds, even under a range deletion. |
 | Excise the whole table, and mark the lost keys (on paper) | Each reader would have to check the marks. One that did not would take a lost record or message for an absent one. |
+| Let the lagging replica refuse the damaged checkpoint (on paper) | The shard would have no quorum, so every record would get 503, and the run could not be deleted. |
 
 Not tried: writing a file under the table's name that has the recovered keys and then an invalid block. It would have to match the sequence numbers
 and size in the manifest, and any block that Pebble has cached.

@@ -10,12 +10,20 @@ too. Both omitted a message from their answers, and the scrub reported server 3 
 **Fix.** After a range is replaced, it is compared with all live peers, and takes each key with a checksum that one of them has. The scrub
 then reports server 1 as differing, and [calls no replica corrupt](bug-copy-discredited-correct-replica.md) on the word of a repaired one.
 
-**Rejected.** Asking every peer during the replacement would let a silent one stop the application of entries.
+That comparison was the only one, so the key stayed missing if the server crashed, the store had halted, or the other peer was down. A repair now
+creates the file `UNCOMPARED` before it uses a peer's page, and removes it only if every voter has answered. While the file exists, the replica
+waits for all voters and compares its whole store with them.
 
-**What remains.** The key is missing between the replacement and the comparison, and stays so if the server crashes then, the store has
-halted, or the other peer fails. Keys without a checksum and values that differ are left to a scrub.
+| Rejected | Why |
+| --- | --- |
+| Asking every peer during the replacement | A silent one would stop the application of entries. |
+| No repair while a voter is down | The damaged records would stay unreadable, and a halted store would not return. |
+| Storing the replaced ranges | It saves time only after a rare event, and needs a file format that can itself be damaged. |
 
-**Cost.** Each peer reads the replaced range once more, and sends digests. A silent peer delays each attempt by one timeout of 10 s.
+**What remains.** The key is missing until the comparison. Values that differ and keys without a checksum are left to a scrub.
 
-**Tests.** `TestRepair_RestoresARecordThatOnlyTheSecondPeerHas`. `TestRepair_RestoresARecordOnceTheOnlyPeerWithItIsBack` is expected to fail.
-So are `TestRepair_RestoresARecordAfterAnInterruptedComparison` and `TestRepair_RestoresARecordWithoutAChecksumThatOnlyTheSecondPeerHas`.
+**Cost.** Each peer reads the replaced range once more, and sends digests. A silent peer delays each attempt by one timeout of 10 s. A repair syncs
+one more file. After one that missed a voter, every voter reads its whole store once, as before a checkpoint.
+
+**Tests.** `TestRepair_RestoresARecordThatOnlyTheSecondPeerHas`, and `TestRepair_RestoresARecordOnceTheOnlyPeerWithItIsBack` with a voter that is down
+or fails, and a restart. `TestRepair_RestoresARecordWithoutAChecksumThatOnlyTheSecondPeerHas` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -28,6 +29,9 @@ const (
 	// maxUrgentPageDuration is the mean duration of a page above which a peer no longer delays an urgent copy.
 	maxUrgentPageDuration = 20 * time.Millisecond
 )
+
+// errTooFewVoters cancels a comparison, whose cursor then stays at the page that was not compared.
+var errTooFewVoters = errors.New("too few other voters answer for a comparison")
 
 // contentCheck compares all of a state machine with the live replicas before it is copied. The checksums of its files
 // show neither a wrong value nor a missing key, and the copies may replace the replicas that have the correct one.
@@ -69,22 +73,21 @@ func (g *Group[M]) checkContent(
 	} else if check.mismatch != nil && !allowsMismatch {
 		check.cursor, check.mismatch = check.mismatch.Start, nil
 	}
-	comparison := &statemachine.Comparison{Cursor: check.cursor, BeforeRestore: func(keyCount int) error {
-		g.recordDamage(fmt.Errorf("the store %w: it lacks %d keys that a peer has", datadir.ErrCorrupt, keyCount))
-		return source.renewRepairID(g.host.config.FS)
-	}}
-	var nodeIDs []uint64
-	g.callCore(func(core *consensus.Core) { nodeIDs, _ = core.ListRepairSources() })
+	nodeIDs, hasIntactSource := g.listRepairSources()
 	if check.cursor == nil {
 		check.comparedIDs = slices.Clone(nodeIDs)
 	}
-	peers := map[uint64]*comparedPeer{}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	comparison, peers := g.newComparison(source, check.cursor), map[uint64]*comparedPeer{}
 	for _, nodeID := range nodeIDs {
-		peer := &comparedPeer{client: g.getClient(nodeID), isUrgent: allowsMismatch}
-		peers[nodeID] = peer
-		comparison.Peers = append(comparison.Peers, func(request *pb.PageRequest) (*pb.Page, error) {
-			return peer.readPage(ctx, request)
-		})
+		peers[nodeID] = &comparedPeer{client: g.getClient(nodeID), isUrgent: allowsMismatch}
+		comparison.Peers = append(comparison.Peers, peers[nodeID].newPageReader(ctx))
+	}
+	// A learner's promotion needs another voter anyway, so its copy waits for one, unless the live ones are damaged.
+	voterIDs := g.listOtherVoters()
+	if !allowsMismatch && len(voterIDs) > 0 && (hasIntactSource || countCommonNodes(voterIDs, nodeIDs) == 0) {
+		watchVoters(peers, voterIDs, func() { cancel(errTooFewVoters) })
 	}
 	for {
 		err := source.state.CompareContent(ctx, comparison)
@@ -100,10 +103,49 @@ func (g *Group[M]) checkContent(
 			}
 		}
 		if err != nil {
-			return false, fmt.Errorf("verify the content of a checkpoint: %w", err)
+			return false, fmt.Errorf("verify the content of a checkpoint: %w", cmp.Or(context.Cause(ctx), err))
 		}
 		check.transferCount++
 		return check.mismatch != nil, nil
+	}
+}
+
+// newComparison returns a comparison without peers that records each restoration of keys in target.
+func (g *Group[M]) newComparison(target *machine[M], cursor []byte) *statemachine.Comparison {
+	return &statemachine.Comparison{Cursor: cursor, BeforeRestore: func(keyCount int) error {
+		g.recordDamage(fmt.Errorf("the store %w: it lacks %d keys that a peer has", datadir.ErrCorrupt, keyCount))
+		return target.renewRepairID(g.host.config.FS)
+	}}
+}
+
+func (g *Group[M]) listOtherVoters() []uint64 {
+	isSelf := func(nodeID uint64) bool { return nodeID == g.host.config.NodeID }
+	return slices.DeleteFunc(slices.Clone(g.view.Load().Voters), isSelf)
+}
+
+func countCommonNodes(nodeIDs, otherIDs []uint64) (count int) {
+	for _, nodeID := range nodeIDs {
+		if slices.Contains(otherIDs, nodeID) {
+			count++
+		}
+	}
+	return count
+}
+
+// watchVoters calls onAllFailed once each of voterIDs has failed or is not in peers.
+func watchVoters(peers map[uint64]*comparedPeer, voterIDs []uint64, onAllFailed func()) {
+	var failureCount atomic.Int64
+	countFailure := func() {
+		if failureCount.Add(1) == int64(len(voterIDs)) {
+			onAllFailed()
+		}
+	}
+	for _, nodeID := range voterIDs {
+		if peer := peers[nodeID]; peer != nil {
+			peer.onFailure = countFailure
+		} else {
+			countFailure()
+		}
 	}
 }
 
@@ -113,11 +155,23 @@ type comparedPeer struct {
 	isUrgent               bool
 	excessDuration         time.Duration
 	hasTimedOut, hasFailed bool
+	// onFailure, unless nil, is called at the first failure.
+	onFailure func()
+}
+
+func (peer *comparedPeer) newPageReader(ctx context.Context) statemachine.PageReader {
+	return func(request *pb.PageRequest) (*pb.Page, error) {
+		page, err := peer.readPage(ctx, request)
+		if err != nil && !peer.hasFailed && peer.onFailure != nil {
+			peer.onFailure()
+		}
+		peer.hasFailed = peer.hasFailed || err != nil
+		return page, err
+	}
 }
 
 func (peer *comparedPeer) readPage(ctx context.Context, request *pb.PageRequest) (*pb.Page, error) {
 	if peer.hasTimedOut || peer.isUrgent && peer.excessDuration > comparedPageTimeout {
-		peer.hasFailed = true
 		return nil, context.DeadlineExceeded
 	}
 	ctx, cancel := context.WithTimeout(ctx, comparedPageTimeout)
@@ -125,7 +179,7 @@ func (peer *comparedPeer) readPage(ctx context.Context, request *pb.PageRequest)
 	startTime := time.Now()
 	page, err := peer.client.ReadPage(ctx, request)
 	peer.excessDuration += time.Since(startTime) - maxUrgentPageDuration
-	peer.hasTimedOut, peer.hasFailed = status.Code(err) == codes.DeadlineExceeded, peer.hasFailed || err != nil
+	peer.hasTimedOut = status.Code(err) == codes.DeadlineExceeded
 	return page, err
 }
 

@@ -53,6 +53,7 @@ func (g *Group[M]) run(ctx context.Context) {
 		return g.tasks.consume(ctx, func(tasks []consensus.Task) error { return g.runTasks(ctx, tasks) })
 	})
 	start(g.runRepairs)
+	start(g.runCompletions)
 	goroutines.Wait()
 }
 

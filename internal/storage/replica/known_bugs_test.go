@@ -8,23 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/storage/consensus"
 	"outstep/test/fixtures/knownbug"
 )
-
-func TestRepair_NewReplicaCopiesNoStoreThatLacksAKeyWhileNoPeerSendsPages(t *testing.T) {
-	t.Parallel()
-	c := startStoreCluster(t, consensus.Limits{})
-	c.truncateLog(1)
-	c.stop(1)
-	c.editFirstRecord(deleteRecord)
-	c.refusesPages.Store(true)
-	c.start(1)
-	c.waitUntilReady(1)
-	group := c.hosts[1].GetGroup(0)
-	_, err := group.checkContent(t.Context(), group.machines.current.Load(), false)
-	require.Error(knownbug.ExpectFailure(t), err)
-}
 
 func TestTimedFS_ReportsAHungSyncOfALargeFileWithinSeconds(t *testing.T) {
 	var monitor diskMonitor

@@ -9,7 +9,6 @@ import (
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
-	"outstep/internal/rpc"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
 )
@@ -24,11 +23,11 @@ func (g *Group[M]) readEntries(ctx context.Context, low, high uint64) ([]*raftpb
 	}
 	var history *pb.LogHistory
 	g.callCore(func(core *consensus.Core) { _, history = core.DescribeLog() })
-	clients, _ := g.listRepairSources()
+	nodeIDs, _ := g.listRepairSources()
 	for index := low; index < high; index++ {
 		found, damage := g.log.ReadEntries(index, index+1)
 		if errors.Is(damage, datadir.ErrCorrupt) {
-			entry, err := g.fetchEntry(ctx, clients, index, history.FindTerm(index))
+			entry, err := g.fetchEntry(ctx, nodeIDs, index, history.FindTerm(index))
 			if err != nil {
 				return nil, fmt.Errorf("%w, and %w", damage, err)
 			}
@@ -41,13 +40,11 @@ func (g *Group[M]) readEntries(ctx context.Context, low, high uint64) ([]*raftpb
 	return entries, nil
 }
 
-func (g *Group[M]) fetchEntry(
-	ctx context.Context, clients []rpc.ReplicationServiceClient, index, term uint64,
-) (*raftpb.Entry, error) {
+func (g *Group[M]) fetchEntry(ctx context.Context, nodeIDs []uint64, index, term uint64) (*raftpb.Entry, error) {
 	err := errors.New("no reachable peer has it")
-	for _, client := range clients {
+	for _, nodeID := range nodeIDs {
 		ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
-		response, _ := client.ReadLogEntry(ctx, &pb.LogEntryRequest{Shard: int32(g.shard), Index: index})
+		response, _ := g.getClient(nodeID).ReadLogEntry(ctx, &pb.LogEntryRequest{Shard: int32(g.shard), Index: index})
 		cancel()
 		if response.GetIsTruncated() {
 			err = errTruncatedByPeer

@@ -31,6 +31,8 @@ type machine[M statemachine.StateMachine] struct {
 	// repairID is the content of the file repairIDName, or nil without that file.
 	repairID     atomic.Pointer[[]byte]
 	contentCheck contentCheck
+	// uncomparedRepairCount is 0 without the file uncomparedName, and grows with each repair that writes it.
+	uncomparedRepairCount atomic.Uint64
 }
 
 // repairIDName is a file in the directory of a state machine that has taken content from a peer. Each such repair
@@ -80,6 +82,7 @@ func (s *machineSet[M]) open(stateNumber uint64) (*machine[M], error) {
 	if !errors.Is(err, fs.ErrNotExist) { // An unreadable file proves a repair too.
 		opened.repairID.Store(&repairID)
 	}
+	opened.loadUncomparedMarker(s.host.config.FS)
 	return opened, nil
 }
 

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"outstep/internal/contexts"
@@ -141,15 +143,24 @@ func (g *Group[M]) repairFiles(ctx context.Context, damaged *machine[M]) (isRepa
 	g.repairMutex.Lock()
 	defer g.repairMutex.Unlock()
 	var peers []statemachine.PageReader
-	clients, _ := g.listRepairSources()
-	renewRepairID := sync.OnceValue(func() error { return damaged.renewRepairID(g.host.config.FS) })
-	for _, client := range clients {
+	fs, voterIDs, wasUncompared := g.host.config.FS, g.listOtherVoters(), damaged.uncomparedRepairCount.Load() > 0
+	nodeIDs, _ := g.listRepairSources()
+	var hasMissedVoter atomic.Bool
+	hasMissedVoter.Store(countCommonNodes(voterIDs, nodeIDs) < len(voterIDs))
+	recordRepair := sync.OnceValue(func() error {
+		return errors.Join(damaged.renewRepairID(fs), damaged.writeUncomparedMarker(fs))
+	})
+	for _, nodeID := range nodeIDs {
+		client := g.getClient(nodeID)
 		peers = append(peers, func(request *pb.PageRequest) (*pb.Page, error) {
 			ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
 			defer cancel()
 			page, err := client.ReadPage(ctx, request)
 			if err == nil {
-				err = renewRepairID()
+				err = recordRepair()
+			}
+			if err != nil && slices.Contains(voterIDs, nodeID) {
+				hasMissedVoter.Store(true)
 			}
 			return page, err
 		})
@@ -161,6 +172,9 @@ func (g *Group[M]) repairFiles(ctx context.Context, damaged *machine[M]) (isRepa
 	err := damaged.state.Repair(ctx, peers)
 	if err != nil && !errors.Is(err, statemachine.ErrInvalid) {
 		g.logRepairFailure(err)
+	}
+	if err == nil && !wasUncompared && !hasMissedVoter.Load() && !damaged.isHalted() { // A halted one compares nothing.
+		damaged.removeUncomparedMarker(fs)
 	}
 	return err == nil
 }
@@ -196,13 +210,9 @@ func (g *Group[M]) logRepairFailure(err error) {
 	g.repairFailureLog.Do(func() { g.logger.Warn("cannot repair the replica yet", "error", err) })
 }
 
-func (g *Group[M]) listRepairSources() (clients []rpc.ReplicationServiceClient, hasIntactSource bool) {
-	var nodeIDs []uint64
+func (g *Group[M]) listRepairSources() (nodeIDs []uint64, hasIntactSource bool) {
 	g.callCore(func(core *consensus.Core) { nodeIDs, hasIntactSource = core.ListRepairSources() })
-	for _, nodeID := range nodeIDs {
-		clients = append(clients, g.getClient(nodeID))
-	}
-	return clients, hasIntactSource
+	return nodeIDs, hasIntactSource
 }
 
 func (g *Group[M]) getClient(nodeID uint64) rpc.ReplicationServiceClient {

@@ -25,6 +25,11 @@ func (g *Group[M]) retainOwnContent(
 	if !fetched.isDisputed && fetched.state.GetDamage() == nil && !current.isHalted() {
 		fetched.sourceID.Store(sourceID)
 	}
+	if current.isHalted() && current.uncomparedRepairCount.Load() > 0 {
+		if err := fetched.writeUncomparedMarker(g.host.config.FS); err != nil {
+			return err
+		}
+	}
 	if fetched.state.GetDamage() != nil || !isInHistory(current.state, manifest.History) {
 		return nil
 	}

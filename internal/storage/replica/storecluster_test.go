@@ -59,6 +59,8 @@ type storeCluster struct {
 	stepCount world.Step
 	// While refusesPages is set, no node can read a page from a peer.
 	refusesPages atomic.Bool
+	// refusingID, unless 0, is a node from which no peer can read a page.
+	refusingID atomic.Uint64
 	// hasConflict is the result of Host.HasConflict.
 	hasConflict atomic.Bool
 }
@@ -114,7 +116,7 @@ func (c *storeCluster) start(ids ...uint64) {
 		require.NoError(c.t, err)
 		host.HasConflict = func(int) bool { return c.hasConflict.Load() }
 		listener := c.network.openListener()
-		server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.UnaryInterceptor(c.interceptRequest))
+		server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.UnaryInterceptor(c.newInterceptor(id)))
 		host.Register(server)
 		go func() { _ = server.Serve(listener) }()
 		c.network.listeners.Store(id, listener)
@@ -134,13 +136,14 @@ func (c *storeCluster) start(ids ...uint64) {
 	}
 }
 
-func (c *storeCluster) interceptRequest(
-	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
-) (any, error) {
-	if _, isPageRequest := request.(*pb.PageRequest); isPageRequest && c.refusesPages.Load() {
-		return nil, ErrUnavailable
+func (c *storeCluster) newInterceptor(id uint64) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		_, isPageRequest := request.(*pb.PageRequest)
+		if isPageRequest && (c.refusesPages.Load() || c.refusingID.Load() == id) {
+			return nil, ErrUnavailable
+		}
+		return handle(ctx, request)
 	}
-	return handle(ctx, request)
 }
 
 func (c *storeCluster) stop(ids ...uint64) {

@@ -9,7 +9,6 @@ import (
 
 	"outstep/internal/storage/datadir"
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 )
 
 // openWithIncompletePeer returns a store with a corrupt table, and two peers. One lacks a key of that table.
@@ -36,12 +35,4 @@ func TestRepair_RestoresARecordThatOnlyTheSecondPeerHas(t *testing.T) {
 	require.NoError(t, damaged.Repair(t.Context(), listPeers(incomplete, intact)))
 	expected, actual := readAllKeys(t, intact), readAllKeys(t, damaged)
 	require.Zero(t, (len(expected)-len(actual))/2, "missing keys")
-}
-
-func TestRepair_RestoresARecordOnceTheOnlyPeerWithItIsBack(t *testing.T) {
-	damaged, incomplete, intact := openWithIncompletePeer(t)
-	require.NoError(t, damaged.Repair(t.Context(), listPeers(incomplete)))
-	require.NoError(t, damaged.Repair(t.Context(), listPeers(incomplete, intact)))
-	expected, actual := readAllKeys(t, intact), readAllKeys(t, damaged)
-	require.Zero(knownbug.ExpectFailure(t), (len(expected)-len(actual))/2, "missing keys")
 }
