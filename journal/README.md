@@ -137,6 +137,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [Many cheap calls admitted a full window of expensive ones](bug-cheap-calls-admitted-expensive-ones.md)
 - [New replicas copied a wrong value before a scrub had found it](bug-checkpoint-copied-wrong-value.md)
 - [A checkpoint from before a founding blocked the repair of a replica](bug-checkpoint-outlived-a-founding.md)
+- [Commands waited far beyond `--timeout` while a shard was down](bug-commands-outlast-timeout.md)
 - [After one pause, a lagging replica fetched checkpoints for as long as the load lasted](bug-comparison-prevented-catching-up.md)
 - [A repeated, delayed or abandoned control request overrode a later one](bug-control-requests-had-no-order.md)
 - [A copy of a wrong value discredited or replaced the only correct replica](bug-copy-discredited-correct-replica.md)
@@ -187,8 +188,9 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A stale server and two empty disks founded an old history](bug-founding-from-a-stale-map.md)
 - [Fragments of a large input let calls start after a pause had returned](bug-fragments-started-calls-after-pause.md)
 - [Garbage doubled the memory of a worker with large records](bug-garbage-doubled-large-records.md)
-- [A shard elects no leader if its greatest log has no store](bug-greatest-log-without-store.md)
+- [A shard elected no leader if its greatest log had no store](bug-greatest-log-without-store.md)
 - [A gRPC request without the token took gigabytes of memory](bug-grpc-message-before-token.md)
+- [A leader handed over, again and again, to a replica without a majority](bug-handover-without-a-majority.md)
 - [A run whose model began to hang took all slots](bug-hanging-run-took-all-slots.md)
 - [Hedging counted the wrong call's usage](bug-hedge-usage-of-wrong-call.md)
 - [A scan sent records under the history id from before a reopening](bug-history-id-lagged-behind-reopening.md)
@@ -196,6 +198,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [Impossible token counts nearly stopped a run](bug-impossible-token-counts.md)
 - [Initial memories beyond max_memories were silently dropped](bug-initial-memories-dropped.md)
 - [input printed a body that was never sent](bug-input-of-openai-run.md)
+- [`input` downloaded the run's status four times, and a test of its transfer size failed on a slow machine](bug-input-repeats-the-status-request.md)
 - [An interrupted delete took effect after a later command had succeeded](bug-interrupted-delete-overtaken.md)
 - [A bug in the agents' code cost up to seven times as many calls before the pause](bug-invalid-replies-delayed-the-pause.md)
 - [A key after # or ; in a model URL was stored and served](bug-key-after-separator.md)
@@ -213,6 +216,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [Prefetched tasks and a second model name exceeded the limits on calls](bug-limits-ignored-prefetching-and-model-names.md)
 - [A shard that was restored from a copy made before the upgrade still voted](bug-log-from-before-the-upgrade-voted.md)
 - [A lost record pinned its shard, and took records that a replica still had with it](bug-lost-record-pinned-its-shard.md)
+- [One replica's lost tombstone replaced saved steps on all three](bug-lost-tombstone-spread.md)
 - [Lowering the maximum cost repriced earlier calls](bug-lower-maximum-repriced-calls.md)
 - [Lowering the budget of hedging or prediction had no effect](bug-lowered-speculation-budget.md)
 - [Maps omitted the room of every idle agent, and the live map all rooms](bug-maps-omit-rooms.md)
@@ -230,6 +234,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [The value of an ordinary header became [redacted] in saved speech](bug-ordinary-header-redacted.md)
 - [An outage pauses a run if one step was rejected just before it](bug-outage-after-rejections-pauses-run.md)
 - [A model outage was blamed on one step, and the run stayed paused](bug-outage-blamed-on-step.md)
+- [An outage with status 409 is blamed on a briefly rejected step](bug-outage-with-409-pauses-run.md)
 - [A key that contained another configured value was not redacted](bug-overlapping-secrets.md)
 - [Paid calls that omitted the budget's name counted as free](bug-paid-calls-without-usage-were-free.md)
 - [Filters on a Parquet export returned no rows](bug-parquet-page-index.md)
@@ -270,6 +275,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A faulty server's replies changed the prompts and seeds at a working one](bug-rejected-replies-outlived-their-server.md)
 - [A step that was always rejected no longer paused the run after a failover](bug-rejected-step-after-failover.md)
 - [A relay that knew no leader held its workers' records forever](bug-relay-without-leader.md)
+- [Relayed elections repeated on a slow link](bug-relayed-elections-repeated.md)
 - [Commands, workers and servers of different releases ignored each other's new fields](bug-releases-ignore-new-fields.md)
 - [Removed servers that booted again served an old history](bug-removed-servers-served-an-old-history.md)
 - [A repair copied one peer's loss of a key, although another peer had it](bug-repair-copied-missing-key.md)
@@ -278,6 +284,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [verify --rerun reported a correct record as different after a model change](bug-rerun-before-model-change.md)
 - [`verify --rerun` failed for a step that had needed a seventh reply](bug-rerun-ended-a-long-chain.md)
 - [verify --rerun ignored calls_per_endpoint](bug-rerun-ignores-endpoint-limit.md)
+- [`verify --rerun` refused a fork that had reused every step](bug-rerun-of-a-reused-fork-was-refused.md)
 - [`verify --rerun` passed a usage budget by up to 63 calls](bug-rerun-passed-budget.md)
 - [A reset worker connection let a run exceed its limits on concurrent calls](bug-reset-connection-exceeded-limits.md)
 - [A restart forgot that a store was invalid or damaged](bug-restart-forgets-corruption.md)
@@ -288,6 +295,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [One URL's Retry-After delayed steps at all URLs, even after its removal](bug-retry-after-applies-to-other-urls.md)
 - [One long Retry-After stopped hedging and prediction for up to a day](bug-retry-after-stopped-speculation.md)
 - [A retry's `Idempotency-Key` changed at a failover, and stayed after a refused reply](bug-retry-idempotency-key.md)
+- [A returning server deleted its disputed replica](bug-returning-disputed-replica-deleted.md)
 - [Reuse copied "Not delivered" for an agent that the fork had added](bug-reuse-copies-bounce.md)
 - [Reuse missed agents that follow an adjacent id, in a fork that shifts the indexes](bug-reuse-misses-adjacent-follows.md)
 - [Reuse skipped the leading steps of a canceled or interrupted origin](bug-reuse-skips-stopped-origin.md)
@@ -299,7 +307,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A scrub missed the loss of the files that describe a log](bug-scrub-misses-log-metadata.md)
 - [A scrub found no corruption in a store that could not be opened again](bug-scrub-misses-manifest.md)
 - [One 4xx made an OpenAI run differ from lockstep](bug-seed-lost-after-refusal.md)
-- [A log accepts a segment that it wrote before its disk was rolled back](bug-segment-of-abandoned-history.md)
+- [A log accepted a segment that it wrote before its disk was rolled back](bug-segment-of-abandoned-history.md)
 - [A reply that the server aborted changed the retry's seed and prompt](bug-server-abort-changed-retry.md)
 - [--set replaced a list with a mapping, and kept a key set to null](bug-set-replaces-list.md)
 - [--set with an index in brackets added a key](bug-set-with-brackets-added-a-key.md)
@@ -327,6 +335,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A status joined a pause with the clocks after the resume](bug-status-joined-pause-with-later-clocks.md)
 - [An exception that mentioned insufficient_funds counted as a spent quota](bug-step-error-taken-for-quota.md)
 - [An intact record store was discarded because its log was shorter](bug-store-discarded-for-a-shorter-log.md)
+- [A Raft stream was reopened without a sender](bug-stream-reopened-without-a-sender.md)
 - [One worker's stuck id lookup blocked the completion, pause and cancellation of every run](bug-stuck-lookup-blocks-barriers.md)
 - [A survivor that missed a recovery was taken for the original of a copy](bug-survivor-taken-for-an-original.md)
 - [The template check skipped everything after an index beyond its sample](bug-template-check-stops-early.md)
