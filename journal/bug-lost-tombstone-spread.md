@@ -34,3 +34,7 @@ leaves that to the operator. A repair while the intact replica is down takes the
 **A second path.** The same tester saw a discarded message enter an inbox after a restart, so that wrong steps were saved, in 7 of 10 runs
 before the fix and 2 of 6 with 68348cc5. The fix checks a list only if another replica answers within 1 s, so
 `TestAReadReturnsNoDiscardedMessageWhileTheOtherReplicasAreSilent` is expected to fail.
+
+**A discarded sender.** A model tester of the fix left one follower both the discarded records and their messages. That store did not refute the messages,
+because their senders' discarded records overlap the current ones, so the intact leader passed them on. In 5 of 7 runs, forks delivered them to the
+model, against 0 of 3 with 68348cc5. No fix was tried. `TestReadMessages_VerifiesNoMessageByADiscardedRecordOfItsSender` is expected to fail.

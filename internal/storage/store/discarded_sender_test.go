@@ -1,0 +1,31 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/statemachine"
+	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
+)
+
+func TestReadMessages_VerifiesNoMessageByADiscardedRecordOfItsSender(t *testing.T) {
+	store, discarded := openRewound(t)
+	step := world.AgentStep{Step: 4} // It lies within the span of agent 0.
+	for _, entry := range discarded {
+		if entry.key[0] == prefixRecord && decodeRecordKey(entry.key) == step ||
+			entry.key[0] == prefixMessage && decodeMessageKey(entry.key).AgentStep == step {
+			setEntry(t, store, entry)
+		}
+	}
+	list, err := store.ReadMessages(&pb.ReadMessagesRequest{
+		Run: &pb.ShardRun{RunUid: uint64(testUID)}, Cursors: []*pb.MailboxKey{{}, {Recipient: 1}}, LastStep: 4,
+		OmitsBodies: true, VerifiesMessages: true,
+	})
+	if err == nil {
+		require.Len(t, list.GetMessages(), 9, "the 8 current messages and the discarded one")
+	}
+	require.ErrorIs(knownbug.ExpectFailure(t), err, statemachine.ErrWrongContent)
+}
