@@ -268,6 +268,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [After a failover, a worker's queue can exceed its memory limit](bug-rechecks-exceed-worker-memory.md)
 - [A worker that had once failed was never tried again](bug-recovered-worker-unused.md)
 - [`cluster recover` excluded servers that held later steps](bug-recovery-excluded-servers-with-later-steps.md)
+- [A recovery gave up a log whose store was being reopened](bug-recovery-gives-up-reopening-store.md)
 - [`cluster recover` on a copy of a cluster removed servers from the original](bug-recovery-of-a-copy-removed-original-servers.md)
 - [A recovery undid a decommission that no survivor had heard of](bug-recovery-undoes-a-decommission.md)
 - [Redaction changed the error that a retry reads](bug-redaction-changed-retries.md)

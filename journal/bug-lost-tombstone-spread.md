@@ -37,4 +37,5 @@ before the fix and 2 of 6 with 68348cc5. The fix checks a list only if another r
 
 **A discarded sender.** A model tester of the fix left one follower both the discarded records and their messages. That store did not refute the messages,
 because their senders' discarded records overlap the current ones, so the intact leader passed them on. In 5 of 7 runs, forks delivered them to the
-model, against 0 of 3 with 68348cc5. No fix was tried. `TestReadMessages_VerifiesNoMessageByADiscardedRecordOfItsSender` is expected to fail.
+model, against 0 of 3 with 68348cc5. The store now reads all of the sender's records in that block, and an overlap refutes the key, since an intact
+store has none. `TestReadMessages_VerifiesNoMessageByADiscardedRecordOfItsSender` covers that.

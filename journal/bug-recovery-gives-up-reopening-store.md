@@ -1,4 +1,4 @@
-# A recovery gives up a log whose store is being reopened
+# A recovery gave up a log whose store was being reopened
 
 **Found by** a model tester of the [fix for a greatest log without a store](bug-greatest-log-without-store.md), which caused it.
 
@@ -8,6 +8,6 @@ slowly opened again. In 2 of 2 runs, a completed run of 120 steps returned to ab
 **Cause.** The replica reports the failure of its previous attempt while the next one runs, and the recovery ends that attempt. The files stay in
 `superseded-shard-*`.
 
-**Still open.** No fix was tried. The replica should give up its log only once an attempt that began after the recovery has failed.
+**Fix.** The replica gives up its log only once an attempt that began after the recovery has failed.
 
-**Test.** `TestARecoveryKeepsAGreatestLogWhileItsStoreIsBeingReopened` is expected to fail.
+**Test.** `TestARecoveryKeepsAGreatestLogWhileItsStoreIsBeingReopened`.

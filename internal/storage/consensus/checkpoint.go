@@ -47,6 +47,8 @@ type checkpointFetcher struct {
 	fetched *Checkpoint
 	// hasReplacementFailed holds if the latest fetch has failed to repair or replace a lost state machine.
 	hasReplacementFailed bool
+	// replacementCount counts the attempts at that, and failedReplacementNumber is its value at the latest failure.
+	replacementCount, failedReplacementNumber int
 }
 
 // DescribeLog returns the current term and the immutable history of the log.
@@ -59,6 +61,9 @@ func (c *Core) DescribeLog() (term uint64, history *pb.LogHistory) {
 func (c *Core) HandleFetched(checkpoint *Checkpoint) {
 	c.fetcher.fetched, c.fetcher.isFetching = checkpoint, checkpoint != nil
 	c.fetcher.hasReplacementFailed = checkpoint == nil && c.self.isStateLost
+	if c.fetcher.hasReplacementFailed {
+		c.fetcher.failedReplacementNumber = c.fetcher.replacementCount
+	}
 }
 
 func (c *Core) handleSnapshotNotice(leader *peer, notice *raftpb.Message) {
@@ -159,6 +164,7 @@ func (f *checkpointFetcher) requestReplacement() {
 		fetch.Source = f.source.nodeID
 	}
 	f.isFetching, f.self.output.Fetch = true, fetch
+	f.replacementCount++
 }
 
 // takeHistory ends the fetch, once Raft has accepted the checkpoint.

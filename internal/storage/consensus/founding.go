@@ -58,6 +58,8 @@ type founding struct {
 	waitReason string
 	// isLossAccepted holds from a recovery until the replica has a leader or a state machine; see loststate.go.
 	isLossAccepted bool
+	// replacementCountAtRecovery is the fetcher's replacementCount when isLossAccepted was set.
+	replacementCountAtRecovery int
 }
 
 type foundingStep int

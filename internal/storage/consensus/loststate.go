@@ -43,16 +43,18 @@ func (f *founding) describeLostState() string {
 // that time. The operator of an earlier recovery has not accepted this loss.
 func (f *founding) observePlacement(next Placement) {
 	if next.RecoveryCount > f.self.placement.RecoveryCount && f.waitReason != "" && f.isBlockedByLostState() {
-		f.isLossAccepted = true
+		f.isLossAccepted, f.replacementCountAtRecovery = true, f.fetcher.replacementCount
 	}
 }
 
-// mustGiveUpLog excludes a peer whose log reaches this one, since that may yet supply a checkpoint.
+// mustGiveUpLog excludes a peer whose log reaches this one, since that may yet supply a checkpoint. An attempt
+// that began after the recovery must have failed, since the one in progress may be opening the state machine again.
 func (f *founding) mustGiveUpLog() bool {
 	reachesLog := func(peer *peer) bool {
 		return f.sessions.isLive(peer) && peer.status.LastIndex >= f.self.log.truncatedIndex
 	}
 	return f.isLossAccepted && f.isBlockedByLostState() && len(f.listMissingNodes()) == 0 &&
+		f.fetcher.failedReplacementNumber > f.replacementCountAtRecovery &&
 		!slices.ContainsFunc(f.sessions.peers, reachesLog)
 }
 

@@ -31,13 +31,30 @@ func (group *scriptedGroup) failFetch(nodeID uint64) {
 	group.runTicks(1)
 }
 
-// recoverCluster reports whether node 1 gives up its log.
-func (group *scriptedGroup) recoverCluster(lostIDs ...uint64) bool {
+func (group *scriptedGroup) startRecovery(lostIDs ...uint64) {
 	placement := group.placement
 	placement.AbandonedNodes = lostIDs
 	placement.RecoveryCount++
 	group.setPlacement(placement)
+}
+
+// failFetchAndWait fails the fetch of node 1, if any, and reports whether it gives up its log during the next one.
+func (group *scriptedGroup) failFetchAndWait() bool {
+	if group.replicas[1].fetcher.isFetching {
+		group.failFetch(1)
+	}
 	return group.runUntil(5*ticksPerSecond, func() bool { return group.replicas[1].GetStatus().IsSuperseded })
+}
+
+// recoverCluster reports whether node 1, whose fetches fail, gives up its log.
+func (group *scriptedGroup) recoverCluster(lostIDs ...uint64) bool {
+	group.startRecovery(lostIDs...)
+	for range 3 {
+		if group.failFetchAndWait() {
+			return true
+		}
+	}
+	return false
 }
 
 func TestAShardResumesIfItsGreatestLogHasNoStore(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -120,8 +119,8 @@ func (s *salvager) judgeKey(run *run, entry pageEntry) (keyVerdict, error) {
 		return s.judgeStep(run, last, keyConfirmed), nil
 	case len(records) == 0:
 		return s.judgeStep(run, last, keyUndecided), nil
-	case len(records) > 1:
-		return keyUndecided, nil
+	case len(records) > 1: // An intact store has no overlap.
+		return keyRefuted, nil
 	}
 	verdict := keyRefuted
 	err = deriveEntries(run.uid, records[0].value, func(key, value []byte) {
@@ -152,17 +151,15 @@ func decodeLastStep(key []byte) world.Step {
 	return decodeRecordKey(key).Step + max(decodeSpanLength(key), 1) - 1
 }
 
-// readOverlappingRecords returns the agent's records that cover a step from first to lastStep. Of those that begin
-// below first, it reads only the closest.
+// readOverlappingRecords returns the agent's records that cover a step from first to lastStep.
 func (s *salvager) readOverlappingRecords(
 	run *run, first world.AgentStep, lastStep world.Step,
 ) (records []pageEntry, err error) {
-	lowestStep := max(run.firstStep, first.Step-math.MaxUint8) // A span's length is one byte of its key.
+	lowestStep := max(run.firstStep, first.Step.GetBlockStart()) // No span crosses a block boundary.
 	err = useIterator(s.database, makeRunRange(prefixRecord, run.uid), func(iterator *pebble.Iterator) error {
-		for step, isClosest := lastStep, false; step >= lowestStep && !isClosest; step-- {
+		for step := lastStep; step >= lowestStep; step-- {
 			prefix := appendRecordKey(nil, prefixRecord, run.uid, world.AgentStep{Agent: first.Agent, Step: step})
 			for iterator.SeekGE(prefix); iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix); iterator.Next() {
-				isClosest = step < first.Step
 				if decodeLastStep(iterator.Key()) < first.Step {
 					continue
 				}

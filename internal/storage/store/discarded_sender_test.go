@@ -8,7 +8,6 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestReadMessages_VerifiesNoMessageByADiscardedRecordOfItsSender(t *testing.T) {
@@ -20,12 +19,9 @@ func TestReadMessages_VerifiesNoMessageByADiscardedRecordOfItsSender(t *testing.
 			setEntry(t, store, entry)
 		}
 	}
-	list, err := store.ReadMessages(&pb.ReadMessagesRequest{
+	_, err := store.ReadMessages(&pb.ReadMessagesRequest{
 		Run: &pb.ShardRun{RunUid: uint64(testUID)}, Cursors: []*pb.MailboxKey{{}, {Recipient: 1}}, LastStep: 4,
 		OmitsBodies: true, VerifiesMessages: true,
 	})
-	if err == nil {
-		require.Len(t, list.GetMessages(), 9, "the 8 current messages and the discarded one")
-	}
-	require.ErrorIs(knownbug.ExpectFailure(t), err, statemachine.ErrWrongContent)
+	require.ErrorIs(t, err, statemachine.ErrWrongContent)
 }
