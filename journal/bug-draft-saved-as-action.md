@@ -66,3 +66,8 @@ A distant heading with any other word is still missed, so `TestADraftIsRefusedSo
 `Option 2 is the **best choice**.`, the price `- Draft: 3` opened a section, and `My final answer is:` or `<final_answer>` did not end one, although
 `Not final` did. A title must now follow a bold number directly, and a final label may have further known words but no negation
 (`TestReply_SentenceOrListItemOpensNoSection` and `TestReply_OnlyAnAffirmedFinalLabelEndsADraftSection`). A plain `## Answer` below `## Draft` still costs a retry.
+
+**Bold options.** The correction for ordinary replies again let "not a final JSON object" and a wholly bold `**Option 1: Go**` pass, as a model tester of that
+change found. The first is now refused. Matching the second also refused an ordinary decision below two compared options, so that attempt was undone.
+`TestReply_ANegatedFinalLabelEndsNoDraftSection` and `TestReply_AnActionBelowComparedOptionsIsAccepted` cover both. A draft below such an option, below the
+list item `- Draft: 1`, or below a sentence that mentions `<final>`, is still saved. `TestReply_ObjectDirectlyBelowABoldOptionIsRefused` is expected to fail.

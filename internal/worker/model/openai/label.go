@@ -31,7 +31,8 @@ var (
 	// finalTagPattern matches a tag that has the effect of such a label.
 	finalTagPattern = regexp.MustCompile(`(?i)<final(?:_answer)?>`)
 	// negatedFinalPattern matches a word of finalLabelPattern that is negated or postponed.
-	negatedFinalPattern = regexp.MustCompile(`(?i)(?:\bnot|n['’]t|\bto be) (?:yet |my |the )*(?:final|revised)`)
+	negatedFinalPattern = regexp.MustCompile(
+		`(?i)(?:(?:\bnot|n['’]t|\bto be) (?:yet |my |the |a )*|\bnon-)(?:final|revised)`)
 	// numericItemPattern matches a list item with a numeric value, such as a price, which is no heading.
 	numericItemPattern = regexp.MustCompile(`(?m)^ *[-*•] .*[:：][^\pL\n]*\d[^\pL\n]*$`)
 	// innerPeriodPattern matches a period that ends no sentence, with the text after it in group 1.

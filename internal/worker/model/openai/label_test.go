@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"outstep/test/fixtures/knownbug"
 )
 
 // checkLabeledReplies takes replies in which @ stands for the object.
@@ -78,4 +80,19 @@ func TestReply_OnlyAnAffirmedFinalLabelEndsADraftSection(t *testing.T) {
 		"Draft\nNot final\nAction: @", "Draft\nTo be revised later\nAction: @", draft+"This is not my final answer:\n@",
 		draft+"I will think before my final answer.\n@", draft+"<answer>@</answer>", "- Draft 2:\nI could wave.\n@",
 	)
+}
+
+func TestReply_ANegatedFinalLabelEndsNoDraftSection(t *testing.T) {
+	checkLabeledReplies(t, false, "Draft:\nThis is not a final JSON object:\n@", "Draft:\nA non-final JSON object:\n@")
+}
+
+func TestReply_AnActionBelowComparedOptionsIsAccepted(t *testing.T) {
+	checkLabeledReplies(t, true,
+		"**Option 1: Go**\nPros: water\n**Option 2: Stay**\nPros: rest\nDecision: I stay.\nAction: @")
+}
+
+func TestReply_ObjectDirectlyBelowABoldOptionIsRefused(t *testing.T) {
+	_, err := parseReply("**Option 1: Go to the well**\n"+`{"say":"hi"}`,
+		replyFormat{rules: testRules, revision: 3, agentID: "a0000"})
+	assert.Error(knownbug.ExpectFailure(t), err)
 }
