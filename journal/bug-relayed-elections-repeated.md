@@ -25,7 +25,8 @@ its backlog would get a whole window at each heartbeat. Nor was keeping the inte
 **A restart.** Another model tester found that after a restart the relay preceded a direct election, which must wait for the check for rollbacks. Progress took 4.8 to
 5.0 s instead of 3.8 to 4.0 s. A replica now relays only 0.5 s after the end of that check.
 
-**Cost.** The relay's first entries take one more round trip. After a restart it relays from 2 s on, instead of from 1 s. The delay
+**Cost.** The relay's first entries take one more round trip. After a restart it relays from 2 s on, instead of from 1 s, so such a
+start takes 5.8 to 5.9 s instead of 5.2 s, in three alternating runs. The delay
 also outlasts the slow link: once that had healed, a model tester measured 1.1 to 14.6 s until progress in ten trials, against 2.2 to 6.4 s before.
 
 **Tests.** `TestARelayBecomesTheLeaderIfEachAppendTakesSecondsToReachIt`, `TestAnInterimLeaderDoesNotRepeatEntriesThatAreInTransitToItsRelay`,

@@ -56,3 +56,6 @@ before the others, and passes with that delay. Its assertions are unchanged.
 **Repairs in turn.** `TestRepair_CheckpointCopiesNoStoreThatLacksAKey` once ended with a halted store. It did so in 6 of 243 runs of 14 race builds
 on two cores. In the two that we traced, the comparison before a copy had evidently timed out, so a second replica lacked the key too, which is a known issue.
 The repairs then took about 10 s each, and both clusters had healed a few seconds after the test's 30 s. The test is unchanged.
+
+**No leader yet.** `TestRestoreRefusesDamagedFilesAndExistingRuns` got 503 for a plain HTTP upload if it was the first user of a shared cluster on loaded
+cores. A shared cluster is now handed out only once its servers are ready.

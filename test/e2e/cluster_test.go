@@ -51,6 +51,12 @@ func getSharedCluster(t *testing.T, shardCount int) *cluster {
 		})
 		require.NoError(t, err)
 		sharedClusters[shardCount] = &cluster{Cluster: started, isShared: true}
+		for _, server := range started.Servers { // A test's first request may be one that is not retried.
+			waitUntil(t, server.Name+" is ready", func() bool {
+				status, _ := fetchURL(t, http.DefaultTransport, "http://"+server.Address+"/readyz", nil)
+				return status == http.StatusOK
+			})
+		}
 	}
 	shared := sharedClusters[shardCount]
 	forbidRestarts(t, slices.Concat(shared.Servers, shared.Workers))
