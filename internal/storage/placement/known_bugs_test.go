@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/consensus"
 	"outstep/test/fixtures/knownbug"
 )
 
@@ -26,4 +27,20 @@ func TestANewClusterIsNotAbsorbedByARunningServerOfItsPredecessor(t *testing.T) 
 	c.groups[0], c.stored = &testGroup{}, nil
 	c.advanceTime(stableUptime)
 	require.NotEqual(knownbug.ExpectFailure(t), oldClusterID, c.nodes[1].core.GetMap().ClusterId)
+}
+
+func TestCore_RecoverCluster_RefusesAShardWhoseRemainingReplicaIsEmpty(t *testing.T) {
+	c := startCluster(t, 5, 1, 3)
+	c.stopNodes(1, 2, 3)
+	c.groups[0] = &testGroup{}
+	c.nodes[1].input.Replicas = map[int]Replica{
+		0: {Status: consensus.Status{Role: consensus.Role{WaitReason: "waits for servers [2 3]"}}},
+	}
+	c.restartEmpty(1)
+	c.advanceTime(stableUptime)
+	_, err := c.nodes[4].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{2, 3}})
+	if err != nil {
+		require.ErrorContains(t, err, "shard 0")
+	}
+	require.Error(knownbug.ExpectFailure(t), err)
 }
