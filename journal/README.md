@@ -186,6 +186,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A fork of a fork could not undo a wake](bug-fork-cannot-undo-wake.md)
 - [A fork answered zero for totals that it did not have](bug-fork-totals-are-zero.md)
 - [A stale server and two empty disks founded an old history](bug-founding-from-a-stale-map.md)
+- [A founding ignored a fetched checkpoint](bug-founding-ignored-a-fetched-checkpoint.md)
 - [Fragments of a large input let calls start after a pause had returned](bug-fragments-started-calls-after-pause.md)
 - [Garbage doubled the memory of a worker with large records](bug-garbage-doubled-large-records.md)
 - [A shard elected no leader if its greatest log had no store](bug-greatest-log-without-store.md)
@@ -265,8 +266,10 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A model that rejected 85% of calls at random almost stopped the run](bug-random-rejections-stopped-run.md)
 - [An OpenAI agent walked back to a destination that it had reached](bug-reached-destination-revived.md)
 - [Exports, scans, reads and backups joined two histories across a rollback](bug-reads-join-two-histories.md)
+- [A voter deleted its old store although it had found a difference itself](bug-receiver-deleted-a-differing-store.md)
 - [After a failover, a worker's queue can exceed its memory limit](bug-rechecks-exceed-worker-memory.md)
 - [A worker that had once failed was never tried again](bug-recovered-worker-unused.md)
+- [A recovery accepted a shard whose only remaining replica was empty](bug-recovery-accepted-an-empty-holder.md)
 - [`cluster recover` excluded servers that held later steps](bug-recovery-excluded-servers-with-later-steps.md)
 - [A recovery gave up a log whose store was being reopened](bug-recovery-gives-up-reopening-store.md)
 - [`cluster recover` on a copy of a cluster removed servers from the original](bug-recovery-of-a-copy-removed-original-servers.md)

@@ -38,3 +38,4 @@ makes that comparison.
 and 7.00 s. bfb524d8, which has this fix and many others, took 7.13, 7.29 and 7.25 s. In a later comparison, four runs of 68348cc5 took 6.78 to 6.89 s, and
 of d0dd0103, which also compares messages, 7.05 to 7.28 s. With `examples/city.yaml`, three runs took 1.69 to 1.79 s, and 1.70 to 1.75 s.
 On another idle machine, three alternating runs of `festival` took 6.49 to 6.60 s with 68348cc5, and 6.69 to 7.09 s with 4033850f.
+On a third, four runs took 7.22 to 7.70 s with 68348cc5, and 6.83 to 7.77 s with cad20544, whose log frames are linked by checksums.

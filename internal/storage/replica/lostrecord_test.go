@@ -212,3 +212,14 @@ func TestRepair_RoundsOfATransferShareOneComparison(t *testing.T) {
 	_, err = group.checkContent(ctx, source, false)
 	require.NoError(t, err)
 }
+
+func TestRepair_VoterKeepsItsStoreIfOnlyItsOwnComparisonFindsTheDifference(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	c := stopWithLaggingNode(t)
+	c.editFirstRecord(flipLegacyRecordBit)
+	c.refusesPages.Store(true)
+	c.start(1, 2, 3)
+	c.waitUntilReady(2)
+	require.DirExists(t, c.hosts[2].directory.GetReplacedStatePath(0, 0))
+}

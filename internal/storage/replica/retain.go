@@ -61,6 +61,7 @@ func (g *Group[M]) copyDifferences(ctx context.Context, current, fetched *machin
 		Peers: []statemachine.PageReader{current.state.ReadPage},
 		BeforeRestore: func(keyCount int) error {
 			fetched.sourceID.Store(0)
+			fetched.isDisputed = true // as if the sender had found the difference
 			g.logger.Warn("kept keys that differ in a checkpoint; run `outstep cluster scrub`", "count", keyCount)
 			return nil
 		},
