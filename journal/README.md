@@ -196,6 +196,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [Hedging counted the wrong call's usage](bug-hedge-usage-of-wrong-call.md)
 - [A scan sent records under the history id from before a reopening](bug-history-id-lagged-behind-reopening.md)
 - [A server whose disk hung never exited](bug-hung-disk-prevented-exit.md)
+- [A voter whose reads hung blocked the replacement of another](bug-hung-voter-blocked-a-replacement.md)
 - [Impossible token counts nearly stopped a run](bug-impossible-token-counts.md)
 - [Initial memories beyond max_memories were silently dropped](bug-initial-memories-dropped.md)
 - [input printed a body that was never sent](bug-input-of-openai-run.md)

@@ -28,6 +28,9 @@ const (
 	comparedPageTimeout = 2 * time.Second
 	// maxUrgentPageDuration is the mean duration of a page above which a peer no longer delays an urgent copy.
 	maxUrgentPageDuration = 20 * time.Millisecond
+	// voterWaitTimeout is how long live voters that supply no page may delay the copies for learners. Their disks may
+	// hang, and such a copy is the only way to replace them.
+	voterWaitTimeout = 15 * time.Second
 )
 
 // errTooFewVoters cancels a comparison, whose cursor then stays at the page that was not compared.
@@ -48,6 +51,8 @@ type contentCheck struct {
 	// transferCount keeps the result valid for a round that begins before the previous one has ended here.
 	transferCount int
 	usedAt        time.Time
+	// voterFailureTime is when the live voters first failed to supply a page, or zero.
+	voterFailureTime time.Time
 }
 
 // isReplacingVoterInConflict reports whether the shard lacks a voter, and the operator has been told that its replicas
@@ -70,6 +75,7 @@ func (g *Group[M]) checkContent(
 	defer check.mutex.Unlock()
 	if check.transferCount == 0 && time.Since(check.usedAt) > contentCheckLifetime {
 		check.cursor, check.mismatch, check.disputedEnds = nil, nil, map[string][]byte{}
+		check.voterFailureTime = time.Time{}
 	} else if check.mismatch != nil && !allowsMismatch {
 		check.cursor, check.mismatch = check.mismatch.Start, nil
 	}
@@ -84,9 +90,12 @@ func (g *Group[M]) checkContent(
 		peers[nodeID] = &comparedPeer{client: g.getClient(nodeID), isUrgent: allowsMismatch}
 		comparison.Peers = append(comparison.Peers, peers[nodeID].newPageReader(ctx))
 	}
-	// A learner's promotion needs another voter anyway, so its copy waits for one, unless the live ones are damaged.
+	// A learner's promotion needs another live voter anyway, so its copy waits for one. It needs no page of that voter,
+	// so the wait for pages is bounded, and is omitted if the live voters are damaged.
 	voterIDs := g.listOtherVoters()
-	if !allowsMismatch && len(voterIDs) > 0 && (hasIntactSource || countCommonNodes(voterIDs, nodeIDs) == 0) {
+	hasLiveVoter := countCommonNodes(voterIDs, nodeIDs) > 0
+	hasWaitExpired := !check.voterFailureTime.IsZero() && time.Since(check.voterFailureTime) > voterWaitTimeout
+	if !allowsMismatch && len(voterIDs) > 0 && (!hasLiveVoter || hasIntactSource && !hasWaitExpired) {
 		watchVoters(peers, voterIDs, func() { cancel(errTooFewVoters) })
 	}
 	for {
@@ -101,6 +110,9 @@ func (g *Group[M]) checkContent(
 			if allowsMismatch {
 				continue
 			}
+		}
+		if hasLiveVoter && check.voterFailureTime.IsZero() && errors.Is(context.Cause(ctx), errTooFewVoters) {
+			check.voterFailureTime = time.Now()
 		}
 		if err != nil {
 			return false, fmt.Errorf("verify the content of a checkpoint: %w", cmp.Or(context.Cause(ctx), err))

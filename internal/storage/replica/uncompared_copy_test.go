@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -53,6 +55,28 @@ func TestRepair_NewReplicaWaitsForAComparisonWithAnotherVoter(t *testing.T) {
 			c.waitUntilReadable(1, 0, 0)
 		})
 	}
+}
+
+func TestRepair_NewReplicaStopsWaitingForLiveVotersThatSupplyNoPage(t *testing.T) {
+	t.Parallel()
+	c := startStoreCluster(t, consensus.Limits{})
+	c.refusesPages.Store(true)
+	group := c.hosts[1].GetGroup(0)
+	source := group.machines.current.Load()
+	c.network.waitUntil("the wait for the voters has begun", func() bool {
+		_, err := group.checkContent(t.Context(), source, false)
+		source.contentCheck.mutex.Lock()
+		defer source.contentCheck.mutex.Unlock()
+		if !errors.Is(err, errTooFewVoters) || source.contentCheck.voterFailureTime.IsZero() {
+			return false
+		}
+		source.contentCheck.voterFailureTime = time.Now().Add(-voterWaitTimeout)
+		return true
+	})
+	c.network.waitUntil("the copy is allowed", func() bool {
+		_, err := group.checkContent(t.Context(), source, false)
+		return err == nil
+	})
 }
 
 func TestRepair_LaggingVoterCopiesNoStoreThatLacksAKeyWhileTheThirdIsDown(t *testing.T) {
