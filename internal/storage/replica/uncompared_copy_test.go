@@ -68,6 +68,8 @@ func TestRepair_NewReplicaStopsWaitingForLiveVotersThatSupplyNoPage(t *testing.T
 		source.contentCheck.mutex.Lock()
 		defer source.contentCheck.mutex.Unlock()
 		if !errors.Is(err, errTooFewVoters) || source.contentCheck.voterFailureTime.IsZero() {
+			// No voter has reported that it is intact yet. The next check must not reuse this result.
+			source.contentCheck.transferCount, source.contentCheck.usedAt = 0, time.Time{}
 			return false
 		}
 		source.contentCheck.voterFailureTime = time.Now().Add(-voterWaitTimeout)
