@@ -9,6 +9,8 @@ removed server's shard directory was copied to the empty server.
 
 **Cause.** `restoreMajority` takes a shard's holders from the map, not from what they store.
 
-**Fix.** None yet.
+**Failed attempt.** We refused the recovery if every remaining server reported no replica, or one without a term, a configuration or damage. That refused
+the reported case, but also a survivor that had lost only its log and still had every record. Reports cannot tell those two apart, so the change was dropped.
+A fix needs the store's applied index in the report.
 
 **Test.** `TestCore_RecoverCluster_RefusesAShardWhoseRemainingReplicaIsEmpty`, which is expected to fail.
