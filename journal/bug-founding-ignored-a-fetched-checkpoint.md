@@ -8,6 +8,16 @@ were killed and started on empty directories. The run returned to a step between
 
 **Cause.** A founding compares only logs. A replica installs a checkpoint only at the leader's next notice, which never came.
 
-**Fix.** None yet.
+**Fix.** A replica that is about to name a founder first installs its fetched checkpoint, if that continues its own log and those of all live
+peers. A checkpoint covers only committed entries, so this is the state that a leader's snapshot would have produced. The replica adopts the
+source's term, because an earlier leader may lack those entries. It installs nothing once it has accepted a proposal, or if any log has a
+founding that the checkpoint lacks. The histories would then diverge, and the replica would stop.
 
-**Test.** `TestFoundingKeepsTheEntriesOfAFetchedCheckpoint`, which is expected to fail.
+**Cost.** The other replicas copy the founder's store, since its log is empty. No format or protocol changes.
+
+**Still open.** Only the process knows that a fetch is complete, so a restart forgets the checkpoint. A fetch that ends after the replica has
+accepted a proposal is discarded too.
+
+**Tests.** `TestFoundingKeepsTheEntriesOfAFetchedCheckpoint`, and two for the exceptions in `founding_checkpoint_test.go`.
+`TestFoundingKeepsTheEntriesOfACheckpointThatWasFetchedBeforeARestart` is expected to fail. The helper `fetchBeforeFounding` now ends its
+fetch after the founding, which would otherwise keep the checkpoint.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"outstep/internal/pb"
@@ -131,6 +132,44 @@ func (c *Core) replaceLostStateMachine() {
 	}
 }
 
+// installCheckpointWithoutLeader continues the log from the fetched checkpoint, as a leader's snapshot would. The
+// replica adopts SourceTerm, because a leader of an earlier term may lack entries that the checkpoint covers.
+func (c *Core) installCheckpointWithoutLeader() {
+	self, fetched := c.self, c.fetcher.fetched
+	c.drainReady()
+	if c.applier.isReadingLog() {
+		return
+	}
+	self.logger.Warn("no log reaches the fetched checkpoint; installing it", "index", fetched.AppliedIndex)
+	c.leaveGroup()
+	if self.term < fetched.SourceTerm {
+		self.term, self.vote = fetched.SourceTerm, raft.None
+	}
+	self.commit, c.isReviewDue = fetched.AppliedIndex, true
+	c.writer.switchToCheckpoint(fetched.AppliedIndex, c.fetcher.takeHistory())
+	c.sessions.announceStatus()
+}
+
+// isBeyondAllLogs reports whether a checkpoint is fetched that continues the logs of this replica and all live peers.
+// It does not continue the log of a later founding, which may have replaced its entries in a lower term.
+func (f *checkpointFetcher) isBeyondAllLogs() bool {
+	if f.fetched == nil || f.self.unlogged.index != 0 {
+		return false
+	}
+	index, history := f.fetched.AppliedIndex, f.fetched.History
+	last, epochs := position{term: history.FindTerm(index), index: index}, history.CopyUpTo(index).Epochs
+	isContinued := func(end position, commit uint64, epochCount int, epochID uint64) bool {
+		return end.isBefore(last) && commit < index &&
+			epochCount <= len(epochs) && getLast(epochs[:epochCount]).GetId() == epochID
+	}
+	ownEpochs := f.self.log.history.Epochs
+	return isContinued(f.self.log.getPosition(), f.self.commit, len(ownEpochs), getLast(ownEpochs).GetId()) &&
+		!slices.ContainsFunc(f.sessions.peers, func(peer *peer) bool {
+			return f.sessions.isLive(peer) &&
+				!isContinued(peer.getPosition(), peer.status.CommitIndex, int(peer.status.EpochCount), peer.status.EpochId)
+		})
+}
+
 // isWithinLog reports whether the log has reached the last entry of the fetched checkpoint, which is committed.
 func (f *checkpointFetcher) isWithinLog() bool {
 	index := f.fetched.AppliedIndex
@@ -167,7 +206,7 @@ func (f *checkpointFetcher) requestReplacement() {
 	f.replacementCount++
 }
 
-// takeHistory ends the fetch, once Raft has accepted the checkpoint.
+// takeHistory ends the fetch, once the checkpoint is accepted.
 func (f *checkpointFetcher) takeHistory() *pb.LogHistory {
 	history := f.fetched.History
 	f.fetched, f.isFetching = nil, false

@@ -35,7 +35,7 @@ func TestCheckpointFromATermWithoutALeaderIsReplacedByTheLeaders(t *testing.T) {
 	require.True(t, group.commitEntry())
 }
 
-// fetchBeforeFounding gives node 3 a checkpoint with entries that the following founding from older disks loses.
+// fetchBeforeFounding gives node 3 a checkpoint with entries that a founding from older disks lost during the fetch.
 func fetchBeforeFounding(t *testing.T, isStateLost bool) (*scriptedGroup, *Checkpoint) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	group.cutLinks([2]uint64{1, 3}, [2]uint64{2, 3})
@@ -50,13 +50,13 @@ func fetchBeforeFounding(t *testing.T, isStateLost bool) (*scriptedGroup, *Check
 	if isStateLost {
 		follower.HandleStateMachineLoss()
 	}
-	follower.HandleFetched(checkpoint)
 
 	clear(group.appliedTerms)
 	group.isDropped = func(message *pb.ReplicaMessage) bool { return message.To == 3 && message.Raft != nil }
 	group.restartAsCopy(1, olderDisk)
 	group.startEmpty(2)
 	require.True(t, group.commitEntry())
+	follower.HandleFetched(checkpoint)
 	return group, checkpoint
 }
 

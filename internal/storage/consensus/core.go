@@ -290,6 +290,8 @@ func (c *Core) reviewMembership() {
 	switch step, epochID := c.founding.chooseStep(); step {
 	case giveUpLog:
 		c.giveUpLog()
+	case installCheckpoint:
+		c.installCheckpointWithoutLeader()
 	case acceptProposal:
 		c.retireRaftID()
 		c.founding.acceptedEpochID = epochID

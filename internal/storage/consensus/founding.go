@@ -20,7 +20,7 @@ const logIntervalTicks = 5 * ticksPerSecond
 // all logs are empty. The participants are all desired nodes, members and possible holders, except abandoned ones:
 //
 //  1. A replica that hears every participant, knows no leader and cannot be elected names a founder: the holder of
-//     the greatest log.
+//     the greatest log. If it has fetched a checkpoint that is beyond every log, it installs that first.
 //  2. A replica that all participants name proposes a random epoch id.
 //  3. Each participant that still names it retires its Raft id, durably, and then reports that it has accepted.
 //  4. Once all have, the founder retires its own id and appends a founding entry, in a term above all of theirs. The
@@ -67,6 +67,7 @@ type foundingStep int
 const (
 	noFoundingStep foundingStep = iota
 	giveUpLog
+	installCheckpoint
 	acceptProposal
 	appendFoundingEntry
 )
@@ -86,7 +87,7 @@ func (f *founding) describeState(status *pb.ReplicaStatus) {
 	}
 }
 
-// chooseStep performs steps 1 and 2, and returns step 3, step 4 or giveUpLog for the Core to perform.
+// chooseStep performs steps 1 and 2, and returns any other step for the Core to perform.
 func (f *founding) chooseStep() (step foundingStep, epochID uint64) {
 	if f.self.leader != raft.None {
 		f.reset()
@@ -97,6 +98,10 @@ func (f *founding) chooseStep() (step foundingStep, epochID uint64) {
 	f.waitReason = f.describeWait()
 	if f.mustGiveUpLog() {
 		return giveUpLog, 0
+	}
+	// From step 3 on, the log must remain the one that the founder compares.
+	if f.acceptedEpochID == 0 && f.fetcher.isBeyondAllLogs() && f.mayNameFounder() {
+		return installCheckpoint, 0
 	}
 	if founder := f.chooseFounder(); founder != f.founder {
 		f.founder = founder
@@ -155,11 +160,17 @@ func (f *founding) isElectable() bool {
 		})
 }
 
+// mayNameFounder reports whether the conditions of step 1 hold.
+func (f *founding) mayNameFounder() bool {
+	self := f.self
+	return self.leader == raft.None && self.tick >= f.earliestTick && self.placement.isKnown() &&
+		!self.placement.IsFoundingDelayed && len(f.listMissingNodes()) == 0 && !f.isElectable()
+}
+
 // chooseFounder returns 0 unless the conditions of step 1 hold.
 func (f *founding) chooseFounder() uint64 {
 	self, placement := f.self, f.self.placement
-	if self.leader != raft.None || self.tick < f.earliestTick || !placement.isKnown() || placement.IsFoundingDelayed ||
-		len(f.listMissingNodes()) > 0 || f.isElectable() {
+	if !f.mayNameFounder() {
 		return 0
 	}
 	founder, greatest := self.nodeID, self.log.getPosition()
