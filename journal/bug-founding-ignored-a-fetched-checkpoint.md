@@ -16,7 +16,8 @@ founding that the checkpoint lacks. The histories would then diverge, and the re
 **Cost.** The other replicas copy the founder's store, since its log is empty. No format or protocol changes.
 
 **Still open.** Only the process knows that a fetch is complete, so a restart forgets the checkpoint. A fetch that ends after the replica has
-accepted a proposal is discarded too.
+accepted a proposal is discarded too. A temporary simulation script reached this case in 142 seeds. All lost entries without the fix, and one still
+does with it, for a cause that was not traced.
 
 **Tests.** `TestFoundingKeepsTheEntriesOfAFetchedCheckpoint`, and two for the exceptions in `founding_checkpoint_test.go`.
 `TestFoundingKeepsTheEntriesOfACheckpointThatWasFetchedBeforeARestart` is expected to fail. The helper `fetchBeforeFounding` now ends its
