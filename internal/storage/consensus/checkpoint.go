@@ -165,8 +165,8 @@ func (f *checkpointFetcher) isBeyondAllLogs() bool {
 	ownEpochs := f.self.log.history.Epochs
 	return isContinued(f.self.log.getPosition(), f.self.commit, len(ownEpochs), getLast(ownEpochs).GetId()) &&
 		!slices.ContainsFunc(f.sessions.peers, func(peer *peer) bool {
-			return f.sessions.isLive(peer) &&
-				!isContinued(peer.getPosition(), peer.status.CommitIndex, int(peer.status.EpochCount), peer.status.EpochId)
+			return f.sessions.isLive(peer) && !isContinued(
+				peer.getPosition(), peer.status.CommitIndex, int(peer.status.EpochCount), peer.status.EpochId)
 		})
 }
 
