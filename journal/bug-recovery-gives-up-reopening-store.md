@@ -11,3 +11,6 @@ slowly opened again. In 2 of 2 runs, a completed run of 120 steps returned to ab
 **Fix.** The replica gives up its log only once an attempt that began after the recovery has failed.
 
 **Test.** `TestARecoveryKeepsAGreatestLogWhileItsStoreIsBeingReopened`.
+
+A model reviewer showed that this fix had made `TestAGreatestLogWithoutAStoreIsNotGivenUpWithoutANewRecovery` pass whatever the recovery count was. That test
+now fails further fetches too.

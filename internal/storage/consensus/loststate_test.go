@@ -91,6 +91,9 @@ func TestAGreatestLogWithoutAStoreIsNotGivenUpWithoutANewRecovery(t *testing.T) 
 			}
 			group.failFetch(1)
 			group.setPlacement(group.placement)
+			for range 3 {
+				require.False(t, group.failFetchAndWait())
+			}
 			require.False(t, group.commitEntry())
 			status := group.replicas[1].GetStatus()
 			require.False(t, status.IsSuperseded)

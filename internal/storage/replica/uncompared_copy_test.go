@@ -101,3 +101,19 @@ func TestRepair_LaggingVoterCopiesNoStoreThatLacksAKeyWhileTheThirdIsDown(t *tes
 	c.waitUntilReady(2)
 	require.Equal(knownbug.ExpectFailure(t), int(c.stepCount)*storedAgentCount, c.countRecords(2))
 }
+
+func TestRepair_AnAnswerOfTheVotersRestartsTheWaitForThem(t *testing.T) {
+	t.Parallel()
+	group := startStoreCluster(t, consensus.Limits{}).hosts[1].GetGroup(0)
+	source := group.machines.current.Load()
+	check := &source.contentCheck
+	check.mutex.Lock()
+	// The check is in use, and a page failed long ago.
+	check.transferCount, check.voterFailureTime = 1, time.Now().Add(-voterWaitTimeout)
+	check.cursor, check.disputedEnds = nil, map[string][]byte{}
+	check.mutex.Unlock()
+	_, _ = group.checkContent(t.Context(), source, false)
+	check.mutex.Lock()
+	defer check.mutex.Unlock()
+	require.Zero(knownbug.ExpectFailure(t), check.voterFailureTime, "the next failed page skips the voters")
+}
