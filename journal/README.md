@@ -153,6 +153,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [The dashboard showed one agent's values under another's name](bug-dashboard-showed-another-agents-values.md)
 - [One dead model URL stopped a crowd although another was healthy](bug-dead-url-stops-crowd.md)
 - [A decommission on a copy of a cluster removed a server of the original](bug-decommission-on-a-copy.md)
+- [A decommissioned server can exit with status 1](bug-decommissioned-server-exits-with-an-error.md)
 - [A repeated delete removed the next run of that name](bug-deletion-forgets-request-ids.md)
 - [A deposed leader defeated the evidence of a rollback](bug-deposed-leader-defeated-evidence.md)
 - [A fork without idle steps showed a destination that was reached](bug-destination-in-fork-without-idle-steps.md)
@@ -266,6 +267,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [A replaced Python process ran changed code beside the old](bug-python-replacement-runs-new-code.md)
 - [A model that rejected 85% of calls at random almost stopped the run](bug-random-rejections-stopped-run.md)
 - [An OpenAI agent walked back to a destination that it had reached](bug-reached-destination-revived.md)
+- [A read that overlaps a rewind returns discarded steps](bug-read-overlaps-a-rewind.md)
 - [Exports, scans, reads and backups joined two histories across a rollback](bug-reads-join-two-histories.md)
 - [A voter deleted its old store although it had found a difference itself](bug-receiver-deleted-a-differing-store.md)
 - [After a failover, a worker's queue can exceed its memory limit](bug-rechecks-exceed-worker-memory.md)
