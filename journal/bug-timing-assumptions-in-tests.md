@@ -59,3 +59,6 @@ The repairs then took about 10 s each, and both clusters had healed a few second
 
 **No leader yet.** `TestRestoreRefusesDamagedFilesAndExistingRuns` got 503 for a plain HTTP upload if it was the first user of a shared cluster on loaded
 cores. A shared cluster is now handed out only once its servers are ready.
+
+**Not diagnosed.** `TestHost_HandOverMovesEveryLeader` failed once in `make race`: after a restart, a node was not ready within 30 s. It then passed 2,536 runs
+in 64 processes on 32 cores. That failure had no log, so it may be starvation or a real stall. The test is unchanged.
