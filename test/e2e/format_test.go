@@ -2,9 +2,13 @@ package e2e
 
 import (
 	"archive/zip"
+	"crypto/sha256"
+	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -111,4 +115,46 @@ func TestReleasedLogsWithoutAnEndFileOpen(t *testing.T) {
 	scenarioPath := filepath.Join(directory, "released.yaml")
 	startOutstep(t, "run", scenarioPath, "--data-dir", directory).requireExit(0, "resuming")
 	runOutstep(t, "verify", "released", "--data-dir", directory)
+}
+
+// fourthReleaseExports has the SHA-256 of each export by the fourth release. Its runs have rooms, follows, messages
+// in two periods, totals, spans and deltas. Every process was killed after 911 steps of the run "killed".
+var fourthReleaseExports = map[string]string{
+	"completed": "132fac809e6bbd7ee1ede10dd672dcd51258200c3753c0a0617a918bfbe959ba",
+	"forked":    "33e34aab89bc500fa07cc18f5e60d68d2a5b61d0231ae5b1a8a6ca6c86b3a364",
+	"killed":    "5197ca9c07c5bf0a1281e432ff3cf6dbac4e208fb6eea4e1cde8f9a14e9e0257",
+}
+
+// requireFourthReleaseRuns compares the runs in directory with that release's exports, and completes the killed one.
+func requireFourthReleaseRuns(t *testing.T, directory, scenarioDirectory string) {
+	const uninterruptedExport = "59765e50a962332dc024a980fa473b28d44cf8169550c5f65ccafb4379d3b7d8"
+	hashExport := func(run string) string {
+		return fmt.Sprintf("%x", sha256.Sum256([]byte(runOutstep(t, "export", run, "--data-dir", directory))))
+	}
+	for run, expected := range fourthReleaseExports {
+		require.Equal(t, expected, hashExport(run), run)
+		runOutstep(t, "verify", run, "--data-dir", directory)
+	}
+	scenarioPath := filepath.Join(scenarioDirectory, "killed.yaml")
+	startOutstep(t, "run", scenarioPath, "--data-dir", directory, "--workers", "1").requireExit(0, "resuming")
+	require.Equal(t, uninterruptedExport, hashExport("killed"))
+}
+
+func TestFourthReleaseDirectoryOpensWholeAndContinues(t *testing.T) {
+	t.Parallel()
+	directory := extractArchive(t, "format-5.zip")
+	require.Contains(t, runOutstep(t, "status", "killed", "--json", "--data-dir", directory), `"saved_steps": 911,`)
+	require.NotContains(t, runOutstep(t, "runs", "--data-dir", directory), "deleted")
+	requireFourthReleaseRuns(t, directory, directory)
+}
+
+func TestFourthReleaseBackupsRestoreWholeAndContinue(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "restored")
+	for _, run := range slices.Sorted(maps.Keys(fourthReleaseExports)) {
+		backupPath, err := filepath.Abs("testdata/backup-3-" + run + ".backup")
+		require.NoError(t, err)
+		runOutstep(t, "restore", backupPath, "--data-dir", directory)
+	}
+	requireFourthReleaseRuns(t, directory, extractArchive(t, "format-5.zip"))
 }
