@@ -17,8 +17,8 @@ type Protocol string
 
 // The first release counts as version 1 of both protocols, although it announces neither.
 const (
-	WorkerProtocol Protocol = "worker/4"
-	PeerProtocol   Protocol = "peer/4"
+	WorkerProtocol Protocol = "worker/5"
+	PeerProtocol   Protocol = "peer/5"
 )
 
 const (

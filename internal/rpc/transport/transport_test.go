@@ -177,8 +177,9 @@ func TestServer_WithoutATokenRefusesClientsThatRequireOne(t *testing.T) {
 func TestServer_RefusesOtherProtocolVersions(t *testing.T) {
 	address := startNode(t, Security{}, ampleLimits)
 	for protocol, expected := range map[Protocol]string{
-		"": "announces no version", "worker/5": `speaks "worker/5"`, "peer/2": `speaks "peer/2"`,
+		"": "announces no version", "worker/6": `speaks "worker/6"`, "peer/2": `speaks "peer/2"`,
 		"worker/3": `speaks "worker/3"`, "peer/3": `speaks "peer/3"`,
+		"worker/4": `speaks "worker/4"`, "peer/4": `speaks "peer/4"`,
 	} {
 		for _, err := range callNode(t, dialNode(t, address, Security{}, protocol)) {
 			require.Equal(t, codes.Unimplemented, status.Code(err))

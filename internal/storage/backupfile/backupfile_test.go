@@ -92,7 +92,7 @@ func TestRearrangedFramesAreRefused(t *testing.T) {
 
 func TestOtherFilesAreRefusedWithTheirCause(t *testing.T) {
 	require.ErrorContains(t, checkBytes([]byte(`{"id":"ada","step":0,"x":1}`)), "not written by outstep backup")
-	require.ErrorContains(t, checkBytes([]byte(signature), []byte{4, 0, 0, 0}), "has format 4")
+	require.ErrorContains(t, checkBytes([]byte(signature), []byte{5, 0, 0, 0}), "has format 5")
 	require.ErrorContains(t, checkBytes(encodeFile(t, nil)), "no header")
 
 	errDisk := errors.New("input/output error")
@@ -116,5 +116,5 @@ func TestWriterUsesAVersionThatEarlierReleasesRefuse(t *testing.T) {
 	writer, err := NewWriter(&file)
 	require.NoError(t, err)
 	require.NoError(t, writer.Finish())
-	require.Equal(t, []byte(signature+"\x03\x00\x00\x00"), file.Next(len(signature)+4))
+	require.Equal(t, []byte(signature+"\x04\x00\x00\x00"), file.Next(len(signature)+4))
 }

@@ -17,9 +17,9 @@ import (
 const (
 	signature = "outstep backup\r\n"
 	// version covers the framing, the blocks and the encoding of world.Record.
-	// Versions 2 and 3 only add fields that an older reader would silently ignore, such as Model.MaxUsagePerCall in 2,
+	// Versions 2 to 4 only add fields that an older reader would silently ignore, such as Model.MaxUsagePerCall in 2,
 	// and RunSpec.Origin and CostSample.ReportedCosts in 3.
-	version, minVersion = 3, 1
+	version, minVersion = 4, 1
 
 	// TargetBlockBytes is the size at which a block should take no further id or record.
 	TargetBlockBytes = 1 << 20

@@ -35,7 +35,7 @@ import (
 )
 
 const (
-	formatVersion       = 5
+	formatVersion       = 6
 	firstEndFileVersion = 5
 	// minFormatVersion needs no conversion: its logs and its stores migrate themselves.
 	minFormatVersion = 2

@@ -22,17 +22,17 @@ func openDirectory(t *testing.T, fs vfs.FS, path string) *Directory {
 }
 
 func TestOpen_DurablyUpgradesThePreviousFormatAndRefusesOthers(t *testing.T) {
-	for version := 1; version <= 6; version++ {
+	for version := 1; version <= 7; version++ {
 		disk := vfs.NewCrashableMem()
 		require.NoError(t, CreateDirectory(disk, "/data"))
 		expected := fmt.Sprintf("outstep data directory, format %d\n", version)
 		require.NoError(t, ReplaceFile(disk, "/data/FORMAT", []byte(expected)))
-		if directory, err := Open(disk, "/data"); version >= 2 && version <= 5 {
+		if directory, err := Open(disk, "/data"); version >= 2 && version <= 6 {
 			require.NoError(t, err)
 			require.NoError(t, directory.UpgradeFormat())
-			expected = "outstep data directory, format 5\n"
+			expected = "outstep data directory, format 6\n"
 		} else {
-			require.ErrorContains(t, err, "opens only 2 to 5")
+			require.ErrorContains(t, err, "opens only 2 to 6")
 			require.NotErrorIs(t, err, ErrCorrupt, "that would advise discarding the directory")
 		}
 		content, err := (&Directory{fs: disk.CrashClone(vfs.CrashCloneCfg{}), path: "/data"}).readFile("FORMAT")

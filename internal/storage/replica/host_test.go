@@ -136,7 +136,7 @@ func TestOpen_UpgradesTheFormatOnlyAfterItAcceptsTheDirectory(t *testing.T) {
 	require.Equal(t, previousFormat, readFormat())
 	config.ShardCount = 1
 	c.start(1)
-	require.Contains(t, readFormat(), "format 5\n")
+	require.Contains(t, readFormat(), "format 6\n")
 }
 
 // On a real clock, a stall of the machine or its disk would rightly end the term.

@@ -11,7 +11,7 @@ import (
 )
 
 // formatVersion covers the keys below, their values and the encoding of world.Record.
-const formatVersion = 4
+const formatVersion = 5
 
 // The first byte of a key. Integers in keys are big endian, so keys sort numerically.
 const (

@@ -105,7 +105,7 @@ func TestFormatMatchesGoldenFiles(t *testing.T) {
 func TestFormat1StoreOpensWholeAndContinues(t *testing.T) {
 	store := openStore(t, extractGoldenStore(t, 1))
 	expected := strings.NewReplacer(
-		"a[] = [0801", "a[] = [0804", // The format version.
+		"a[] = [0801", "a[] = [0805", // The format version.
 		"\ni[", "\ng[746f776e000000000000000007] = []\ni[", // The name index.
 	).Replace(readGoldenKeys(t, 1))
 	require.Equal(t, expected, dumpKeys(t, store))
@@ -133,7 +133,7 @@ func TestFormat2StoreOpensWholeAndContinues(t *testing.T) {
 	reopen := makeOpen(testUID, 0xbb, &pb.Generation{Id: 0xbb}, 1)
 	applyCommands(t, store, newTerm, reopen, newTerm, reopen)
 	require.NoError(t, store.CheckSave(testUID, 0xbb))
-	require.Contains(t, dumpKeys(t, store), "a[] = [0804")
+	require.Contains(t, dumpKeys(t, store), "a[] = [0805")
 }
 
 func TestFormat3StoreOpensWholeAndEqualsAReplicaWithChecksums(t *testing.T) {
