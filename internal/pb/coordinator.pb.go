@@ -91,6 +91,10 @@ type SubmitRequest struct {
 	ExplicitKeys []string `protobuf:"bytes,5,rep,name=explicit_keys,json=explicitKeys,proto3" json:"explicit_keys,omitempty"`
 	// An existing run takes the amounts in spec.model.budget, and keeps all else.
 	IsBudgetOnly bool `protobuf:"varint,8,opt,name=is_budget_only,json=isBudgetOnly,proto3" json:"is_budget_only,omitempty"`
+	// The submission is refused if a run has this name.
+	MustBeNew bool `protobuf:"varint,60,opt,name=must_be_new,json=mustBeNew,proto3" json:"must_be_new,omitempty"`
+	// spec.model.urls names stubs that the command has started, so a change of them is not reported.
+	HasGeneratedUrls bool `protobuf:"varint,61,opt,name=has_generated_urls,json=hasGeneratedUrls,proto3" json:"has_generated_urls,omitempty"`
 	// Over the whole stream: spec.agent_count agents in id order.
 	Agents []*InitialAgent `protobuf:"bytes,4,rep,name=agents,proto3" json:"agents,omitempty"`
 	// After the last agent, the undelivered messages of a fork's origin, by recipient and then in the order of an inbox.
@@ -163,6 +167,20 @@ func (x *SubmitRequest) GetExplicitKeys() []string {
 func (x *SubmitRequest) GetIsBudgetOnly() bool {
 	if x != nil {
 		return x.IsBudgetOnly
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetMustBeNew() bool {
+	if x != nil {
+		return x.MustBeNew
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetHasGeneratedUrls() bool {
+	if x != nil {
+		return x.HasGeneratedUrls
 	}
 	return false
 }
@@ -315,8 +333,12 @@ type SubmitResponse struct {
 	Created bool `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
 	// Describes each limit that a resubmission raised or removed.
 	RelaxedLimits []string `protobuf:"bytes,3,rep,name=relaxed_limits,json=relaxedLimits,proto3" json:"relaxed_limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Describes each other setting that it changed.
+	ChangedSettings []string `protobuf:"bytes,60,rep,name=changed_settings,json=changedSettings,proto3" json:"changed_settings,omitempty"`
+	// The steps of the entries of param_changes that the run keeps although the submission lacks them.
+	KeptParamSteps []int32 `protobuf:"varint,61,rep,packed,name=kept_param_steps,json=keptParamSteps,proto3" json:"kept_param_steps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -366,6 +388,20 @@ func (x *SubmitResponse) GetCreated() bool {
 func (x *SubmitResponse) GetRelaxedLimits() []string {
 	if x != nil {
 		return x.RelaxedLimits
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetChangedSettings() []string {
+	if x != nil {
+		return x.ChangedSettings
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetKeptParamSteps() []int32 {
+	if x != nil {
+		return x.KeptParamSteps
 	}
 	return nil
 }
@@ -515,10 +551,12 @@ type ControlRunRequest struct {
 	RunUid uint64    `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
 	Action RunAction `protobuf:"varint,2,opt,name=action,proto3,enum=outstep.v1.RunAction" json:"action,omitempty"`
 	// The new Run.pause_step, for RUN_ACTION_SET_PAUSE_STEP.
-	PauseStep     int32             `protobuf:"varint,3,opt,name=pause_step,json=pauseStep,proto3" json:"pause_step,omitempty"`
-	Condition     *ControlCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PauseStep int32             `protobuf:"varint,3,opt,name=pause_step,json=pauseStep,proto3" json:"pause_step,omitempty"`
+	Condition *ControlCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
+	// For RUN_ACTION_RESUME.
+	AllowModelChange bool `protobuf:"varint,60,opt,name=allow_model_change,json=allowModelChange,proto3" json:"allow_model_change,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ControlRunRequest) Reset() {
@@ -577,6 +615,13 @@ func (x *ControlRunRequest) GetCondition() *ControlCondition {
 		return x.Condition
 	}
 	return nil
+}
+
+func (x *ControlRunRequest) GetAllowModelChange() bool {
+	if x != nil {
+		return x.AllowModelChange
+	}
+	return false
 }
 
 type GetControlVersionRequest struct {
@@ -1664,13 +1709,15 @@ var File_outstep_v1_coordinator_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/coordinator.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xf3\x02\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xc1\x03\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
 	"\x12allow_model_change\x18\x03 \x01(\bR\x10allowModelChange\x12#\n" +
 	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x12$\n" +
-	"\x0eis_budget_only\x18\b \x01(\bR\fisBudgetOnly\x120\n" +
+	"\x0eis_budget_only\x18\b \x01(\bR\fisBudgetOnly\x12\x1e\n" +
+	"\vmust_be_new\x18< \x01(\bR\tmustBeNew\x12,\n" +
+	"\x12has_generated_urls\x18= \x01(\bR\x10hasGeneratedUrls\x120\n" +
 	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\x12>\n" +
 	"\x10carried_messages\x18\x06 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\x12:\n" +
 	"\tcondition\x18\a \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\"\x9c\x02\n" +
@@ -1687,11 +1734,13 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\r \x01(\fR\n" +
 	"attributes\x12\x1b\n" +
-	"\tidle_path\x18\b \x01(\fR\bidlePath\"t\n" +
+	"\tidle_path\x18\b \x01(\fR\bidlePath\"\xc9\x01\n" +
 	"\x0eSubmitResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12%\n" +
-	"\x0erelaxed_limits\x18\x03 \x03(\tR\rrelaxedLimits\"\xab\x02\n" +
+	"\x0erelaxed_limits\x18\x03 \x03(\tR\rrelaxedLimits\x12)\n" +
+	"\x10changed_settings\x18< \x03(\tR\x0fchangedSettings\x12(\n" +
+	"\x10kept_param_steps\x18= \x03(\x05R\x0ekeptParamSteps\"\xab\x02\n" +
 	"\x13ReserveRerunRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x19\n" +
 	"\brerun_id\x18\x02 \x01(\x06R\arerunId\x12\x1d\n" +
@@ -1709,13 +1758,14 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb6\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe4\x01\n" +
 	"\x11ControlRunRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12-\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x15.outstep.v1.RunActionR\x06action\x12\x1d\n" +
 	"\n" +
 	"pause_step\x18\x03 \x01(\x05R\tpauseStep\x12:\n" +
-	"\tcondition\x18\x04 \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\".\n" +
+	"\tcondition\x18\x04 \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\x12,\n" +
+	"\x12allow_model_change\x18< \x01(\bR\x10allowModelChange\".\n" +
 	"\x18GetControlVersionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"*\n" +
 	"\x0eControlVersion\x12\x18\n" +

@@ -82,6 +82,64 @@ func (RunState) EnumDescriptor() ([]byte, []int) {
 	return file_outstep_v1_run_proto_rawDescGZIP(), []int{0}
 }
 
+type ModelChangeKind int32
+
+const (
+	// A resubmission with a setting that can change answers.
+	ModelChangeKind_MODEL_CHANGE_KIND_SETTINGS        ModelChangeKind = 0
+	ModelChangeKind_MODEL_CHANGE_KIND_SERVICE_VERSION ModelChangeKind = 1
+	// A fork copies steps that service_version computed.
+	ModelChangeKind_MODEL_CHANGE_KIND_COPIED_VERSION ModelChangeKind = 2
+	// These two only inform the user; see ModelChange.MayChangeAnswers.
+	ModelChangeKind_MODEL_CHANGE_KIND_URLS         ModelChangeKind = 3
+	ModelChangeKind_MODEL_CHANGE_KIND_SERVED_MODEL ModelChangeKind = 4
+)
+
+// Enum value maps for ModelChangeKind.
+var (
+	ModelChangeKind_name = map[int32]string{
+		0: "MODEL_CHANGE_KIND_SETTINGS",
+		1: "MODEL_CHANGE_KIND_SERVICE_VERSION",
+		2: "MODEL_CHANGE_KIND_COPIED_VERSION",
+		3: "MODEL_CHANGE_KIND_URLS",
+		4: "MODEL_CHANGE_KIND_SERVED_MODEL",
+	}
+	ModelChangeKind_value = map[string]int32{
+		"MODEL_CHANGE_KIND_SETTINGS":        0,
+		"MODEL_CHANGE_KIND_SERVICE_VERSION": 1,
+		"MODEL_CHANGE_KIND_COPIED_VERSION":  2,
+		"MODEL_CHANGE_KIND_URLS":            3,
+		"MODEL_CHANGE_KIND_SERVED_MODEL":    4,
+	}
+)
+
+func (x ModelChangeKind) Enum() *ModelChangeKind {
+	p := new(ModelChangeKind)
+	*p = x
+	return p
+}
+
+func (x ModelChangeKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ModelChangeKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_outstep_v1_run_proto_enumTypes[1].Descriptor()
+}
+
+func (ModelChangeKind) Type() protoreflect.EnumType {
+	return &file_outstep_v1_run_proto_enumTypes[1]
+}
+
+func (x ModelChangeKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ModelChangeKind.Descriptor instead.
+func (ModelChangeKind) EnumDescriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{1}
+}
+
 type Metric int32
 
 const (
@@ -112,11 +170,11 @@ func (x Metric) String() string {
 }
 
 func (Metric) Descriptor() protoreflect.EnumDescriptor {
-	return file_outstep_v1_run_proto_enumTypes[1].Descriptor()
+	return file_outstep_v1_run_proto_enumTypes[2].Descriptor()
 }
 
 func (Metric) Type() protoreflect.EnumType {
-	return &file_outstep_v1_run_proto_enumTypes[1]
+	return &file_outstep_v1_run_proto_enumTypes[2]
 }
 
 func (x Metric) Number() protoreflect.EnumNumber {
@@ -125,7 +183,7 @@ func (x Metric) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Metric.Descriptor instead.
 func (Metric) EnumDescriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
 }
 
 type ModelKind int32
@@ -161,11 +219,11 @@ func (x ModelKind) String() string {
 }
 
 func (ModelKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_outstep_v1_run_proto_enumTypes[2].Descriptor()
+	return file_outstep_v1_run_proto_enumTypes[3].Descriptor()
 }
 
 func (ModelKind) Type() protoreflect.EnumType {
-	return &file_outstep_v1_run_proto_enumTypes[2]
+	return &file_outstep_v1_run_proto_enumTypes[3]
 }
 
 func (x ModelKind) Number() protoreflect.EnumNumber {
@@ -174,7 +232,7 @@ func (x ModelKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ModelKind.Descriptor instead.
 func (ModelKind) EnumDescriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
 }
 
 type DispatchOrder int32
@@ -207,11 +265,11 @@ func (x DispatchOrder) String() string {
 }
 
 func (DispatchOrder) Descriptor() protoreflect.EnumDescriptor {
-	return file_outstep_v1_run_proto_enumTypes[3].Descriptor()
+	return file_outstep_v1_run_proto_enumTypes[4].Descriptor()
 }
 
 func (DispatchOrder) Type() protoreflect.EnumType {
-	return &file_outstep_v1_run_proto_enumTypes[3]
+	return &file_outstep_v1_run_proto_enumTypes[4]
 }
 
 func (x DispatchOrder) Number() protoreflect.EnumNumber {
@@ -220,7 +278,7 @@ func (x DispatchOrder) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DispatchOrder.Descriptor instead.
 func (DispatchOrder) EnumDescriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
 }
 
 // Run is an entry of the catalog, which shard 0 stores and only the coordinator writes.
@@ -237,6 +295,7 @@ type Run struct {
 	// SHA-256 of the ids and initial states, which a resubmission must match.
 	AgentsDigest []byte         `protobuf:"bytes,7,opt,name=agents_digest,json=agentsDigest,proto3" json:"agents_digest,omitempty"`
 	ModelChanges []*ModelChange `protobuf:"bytes,8,rep,name=model_changes,json=modelChanges,proto3" json:"model_changes,omitempty"`
+	Provenance   *Provenance    `protobuf:"bytes,60,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	// Totals of possibly billed calls that produced no record before the run had a
 	// ledger; "calls" counts them. Constant.
 	UnsavedUsage map[string]float64 `protobuf:"bytes,9,rep,name=unsaved_usage,json=unsavedUsage,proto3" json:"unsaved_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
@@ -342,6 +401,13 @@ func (x *Run) GetAgentsDigest() []byte {
 func (x *Run) GetModelChanges() []*ModelChange {
 	if x != nil {
 		return x.ModelChanges
+	}
+	return nil
+}
+
+func (x *Run) GetProvenance() *Provenance {
+	if x != nil {
+		return x.Provenance
 	}
 	return nil
 }
@@ -1144,18 +1210,26 @@ func (x *ReportedCosts) GetSurcharge() float64 {
 	return 0
 }
 
-// ModelChange records a resubmission with a setting that can change answers.
+// ModelChange records an accepted change of what answers the run's calls.
 type ModelChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The range of clocks when the change was saved.
+	// The range of clocks when the change was saved. min_step falls if the run returns to an earlier step, so the change
+	// affects no saved step up to it.
 	MinStep     int32  `protobuf:"varint,1,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
 	MaxStep     int32  `protobuf:"varint,2,opt,name=max_step,json=maxStep,proto3" json:"max_step,omitempty"`
 	Description string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
 	// Model.ComputeAnswerDigest of the replaced settings. A recheck accepts a call
 	// that was made with them if its step is at most max_step + 1.
-	PreviousDigest uint64 `protobuf:"fixed64,4,opt,name=previous_digest,json=previousDigest,proto3" json:"previous_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	PreviousDigest uint64          `protobuf:"fixed64,4,opt,name=previous_digest,json=previousDigest,proto3" json:"previous_digest,omitempty"`
+	Kind           ModelChangeKind `protobuf:"varint,5,opt,name=kind,proto3,enum=outstep.v1.ModelChangeKind" json:"kind,omitempty"`
+	// The service version that may have computed the steps above min_step.
+	ServiceVersion string `protobuf:"bytes,6,opt,name=service_version,json=serviceVersion,proto3" json:"service_version,omitempty"`
+	// The service versions that computed no step above max_step + 1, unless a later change accepts them again.
+	ReplacedVersions []string `protobuf:"bytes,7,rep,name=replaced_versions,json=replacedVersions,proto3" json:"replaced_versions,omitempty"`
+	// Like previous_digest, but also set at a pause step. 0 in the changes of earlier releases.
+	ReplacedSettingsDigest uint64 `protobuf:"fixed64,8,opt,name=replaced_settings_digest,json=replacedSettingsDigest,proto3" json:"replaced_settings_digest,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ModelChange) Reset() {
@@ -1212,6 +1286,34 @@ func (x *ModelChange) GetDescription() string {
 func (x *ModelChange) GetPreviousDigest() uint64 {
 	if x != nil {
 		return x.PreviousDigest
+	}
+	return 0
+}
+
+func (x *ModelChange) GetKind() ModelChangeKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ModelChangeKind_MODEL_CHANGE_KIND_SETTINGS
+}
+
+func (x *ModelChange) GetServiceVersion() string {
+	if x != nil {
+		return x.ServiceVersion
+	}
+	return ""
+}
+
+func (x *ModelChange) GetReplacedVersions() []string {
+	if x != nil {
+		return x.ReplacedVersions
+	}
+	return nil
+}
+
+func (x *ModelChange) GetReplacedSettingsDigest() uint64 {
+	if x != nil {
+		return x.ReplacedSettingsDigest
 	}
 	return 0
 }
@@ -1804,7 +1906,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\x87\x06\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\x1a\x1boutstep/v1/provenance.proto\"\xbf\x06\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -1813,7 +1915,10 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12+\n" +
 	"\x11rejected_response\x18\x06 \x01(\fR\x10rejectedResponse\x12#\n" +
 	"\ragents_digest\x18\a \x01(\fR\fagentsDigest\x12<\n" +
-	"\rmodel_changes\x18\b \x03(\v2\x17.outstep.v1.ModelChangeR\fmodelChanges\x12F\n" +
+	"\rmodel_changes\x18\b \x03(\v2\x17.outstep.v1.ModelChangeR\fmodelChanges\x126\n" +
+	"\n" +
+	"provenance\x18< \x01(\v2\x16.outstep.v1.ProvenanceR\n" +
+	"provenance\x12F\n" +
 	"\runsaved_usage\x18\t \x03(\v2!.outstep.v1.Run.UnsavedUsageEntryR\funsavedUsage\x12+\n" +
 	"\x11rewind_generation\x18\n" +
 	" \x01(\x06R\x10rewindGeneration\x12*\n" +
@@ -1927,12 +2032,16 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\x02 \x01(\x03R\tcallCount\x12\x1c\n" +
-	"\tsurcharge\x18\x03 \x01(\x01R\tsurcharge\"\x8e\x01\n" +
+	"\tsurcharge\x18\x03 \x01(\x01R\tsurcharge\"\xcf\x02\n" +
 	"\vModelChange\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12'\n" +
-	"\x0fprevious_digest\x18\x04 \x01(\x06R\x0epreviousDigest\"\xfa\x04\n" +
+	"\x0fprevious_digest\x18\x04 \x01(\x06R\x0epreviousDigest\x12/\n" +
+	"\x04kind\x18\x05 \x01(\x0e2\x1b.outstep.v1.ModelChangeKindR\x04kind\x12'\n" +
+	"\x0fservice_version\x18\x06 \x01(\tR\x0eserviceVersion\x12+\n" +
+	"\x11replaced_versions\x18\a \x03(\tR\x10replacedVersions\x128\n" +
+	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xfa\x04\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +
@@ -2007,7 +2116,13 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x10RUN_STATE_PAUSED\x10\x02\x12\x17\n" +
 	"\x13RUN_STATE_COMPLETED\x10\x03\x12\x16\n" +
 	"\x12RUN_STATE_CANCELED\x10\x04\x12\x16\n" +
-	"\x12RUN_STATE_DELETING\x10\x05*4\n" +
+	"\x12RUN_STATE_DELETING\x10\x05*\xbe\x01\n" +
+	"\x0fModelChangeKind\x12\x1e\n" +
+	"\x1aMODEL_CHANGE_KIND_SETTINGS\x10\x00\x12%\n" +
+	"!MODEL_CHANGE_KIND_SERVICE_VERSION\x10\x01\x12$\n" +
+	" MODEL_CHANGE_KIND_COPIED_VERSION\x10\x02\x12\x1a\n" +
+	"\x16MODEL_CHANGE_KIND_URLS\x10\x03\x12\"\n" +
+	"\x1eMODEL_CHANGE_KIND_SERVED_MODEL\x10\x04*4\n" +
 	"\x06Metric\x12\x14\n" +
 	"\x10METRIC_EUCLIDEAN\x10\x00\x12\x14\n" +
 	"\x10METRIC_CHEBYSHEV\x10\x01*L\n" +
@@ -2031,87 +2146,91 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_run_proto_rawDescData
 }
 
-var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
-	(Metric)(0),                 // 1: outstep.v1.Metric
-	(ModelKind)(0),              // 2: outstep.v1.ModelKind
-	(DispatchOrder)(0),          // 3: outstep.v1.DispatchOrder
-	(*Run)(nil),                 // 4: outstep.v1.Run
-	(*ControlCondition)(nil),    // 5: outstep.v1.ControlCondition
-	(*Reruns)(nil),              // 6: outstep.v1.Reruns
-	(*Reservation)(nil),         // 7: outstep.v1.Reservation
-	(*Ledger)(nil),              // 8: outstep.v1.Ledger
-	(*RejectedStep)(nil),        // 9: outstep.v1.RejectedStep
-	(*KeyVariant)(nil),          // 10: outstep.v1.KeyVariant
-	(*EndpointLimits)(nil),      // 11: outstep.v1.EndpointLimits
-	(*CostSample)(nil),          // 12: outstep.v1.CostSample
-	(*ReportedCosts)(nil),       // 13: outstep.v1.ReportedCosts
-	(*ModelChange)(nil),         // 14: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 15: outstep.v1.RunSpec
-	(*ForkOrigin)(nil),          // 16: outstep.v1.ForkOrigin
-	(*WakeTest)(nil),            // 17: outstep.v1.WakeTest
-	(*ParamChange)(nil),         // 18: outstep.v1.ParamChange
-	(*Model)(nil),               // 19: outstep.v1.Model
-	nil,                         // 20: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 21: outstep.v1.Reruns.UsageEntry
-	nil,                         // 22: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 23: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 24: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 25: outstep.v1.Reservation.MaxCostsEntry
-	nil,                         // 26: outstep.v1.Reservation.CostCeilingsEntry
-	nil,                         // 27: outstep.v1.Reservation.UnreservedAmountsEntry
-	nil,                         // 28: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 29: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 30: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 31: outstep.v1.Model.BudgetEntry
-	nil,                         // 32: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 33: outstep.v1.Model.MaxUsagePerCallEntry
-	(*OpenAI)(nil),              // 34: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 35: google.protobuf.Duration
+	(ModelChangeKind)(0),        // 1: outstep.v1.ModelChangeKind
+	(Metric)(0),                 // 2: outstep.v1.Metric
+	(ModelKind)(0),              // 3: outstep.v1.ModelKind
+	(DispatchOrder)(0),          // 4: outstep.v1.DispatchOrder
+	(*Run)(nil),                 // 5: outstep.v1.Run
+	(*ControlCondition)(nil),    // 6: outstep.v1.ControlCondition
+	(*Reruns)(nil),              // 7: outstep.v1.Reruns
+	(*Reservation)(nil),         // 8: outstep.v1.Reservation
+	(*Ledger)(nil),              // 9: outstep.v1.Ledger
+	(*RejectedStep)(nil),        // 10: outstep.v1.RejectedStep
+	(*KeyVariant)(nil),          // 11: outstep.v1.KeyVariant
+	(*EndpointLimits)(nil),      // 12: outstep.v1.EndpointLimits
+	(*CostSample)(nil),          // 13: outstep.v1.CostSample
+	(*ReportedCosts)(nil),       // 14: outstep.v1.ReportedCosts
+	(*ModelChange)(nil),         // 15: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 16: outstep.v1.RunSpec
+	(*ForkOrigin)(nil),          // 17: outstep.v1.ForkOrigin
+	(*WakeTest)(nil),            // 18: outstep.v1.WakeTest
+	(*ParamChange)(nil),         // 19: outstep.v1.ParamChange
+	(*Model)(nil),               // 20: outstep.v1.Model
+	nil,                         // 21: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 22: outstep.v1.Reruns.UsageEntry
+	nil,                         // 23: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 24: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 25: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 26: outstep.v1.Reservation.MaxCostsEntry
+	nil,                         // 27: outstep.v1.Reservation.CostCeilingsEntry
+	nil,                         // 28: outstep.v1.Reservation.UnreservedAmountsEntry
+	nil,                         // 29: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 30: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 31: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 32: outstep.v1.Model.BudgetEntry
+	nil,                         // 33: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 34: outstep.v1.Model.MaxUsagePerCallEntry
+	(*Provenance)(nil),          // 35: outstep.v1.Provenance
+	(*OpenAI)(nil),              // 36: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 37: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	15, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	16, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	14, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	20, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
-	8,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
-	6,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	21, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	22, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	23, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	24, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	25, // 10: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
-	26, // 11: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
-	27, // 12: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
-	28, // 13: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	29, // 14: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	30, // 15: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
-	10, // 16: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
-	9,  // 17: outstep.v1.Ledger.rejected_step:type_name -> outstep.v1.RejectedStep
-	13, // 18: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
-	1,  // 19: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	19, // 20: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	18, // 21: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
-	16, // 22: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
-	17, // 23: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
-	2,  // 24: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	34, // 25: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	35, // 26: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	35, // 27: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	31, // 28: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	32, // 29: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	33, // 30: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	3,  // 31: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	7,  // 32: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	12, // 33: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	11, // 34: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	15, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	35, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
+	21, // 4: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	9,  // 5: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
+	7,  // 6: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
+	22, // 7: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	23, // 8: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	24, // 9: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	25, // 10: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	26, // 11: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
+	27, // 12: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
+	28, // 13: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
+	29, // 14: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	30, // 15: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	31, // 16: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	11, // 17: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
+	10, // 18: outstep.v1.Ledger.rejected_step:type_name -> outstep.v1.RejectedStep
+	14, // 19: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
+	1,  // 20: outstep.v1.ModelChange.kind:type_name -> outstep.v1.ModelChangeKind
+	2,  // 21: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
+	20, // 22: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	19, // 23: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	17, // 24: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
+	18, // 25: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
+	3,  // 26: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	36, // 27: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	37, // 28: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	37, // 29: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	32, // 30: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	33, // 31: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	34, // 32: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	4,  // 33: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	8,  // 34: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	13, // 35: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	12, // 36: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -2120,13 +2239,14 @@ func file_outstep_v1_run_proto_init() {
 		return
 	}
 	file_outstep_v1_openai_proto_init()
+	file_outstep_v1_provenance_proto_init()
 	file_outstep_v1_run_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -119,8 +119,11 @@ type WorkerMessage struct {
 	CannotSendRecords bool `protobuf:"varint,8,opt,name=cannot_send_records,json=cannotSendRecords,proto3" json:"cannot_send_records,omitempty"`
 	// Calls whose recheck did not fit in the worker's memory. The coordinator sends it again.
 	ReturnedRecheckIds []uint64 `protobuf:"varint,9,rep,packed,name=returned_recheck_ids,json=returnedRecheckIds,proto3" json:"returned_recheck_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Results that could be saved, except that the run's description does not list their responder. Each waits for a
+	// recheck or a cancellation. Its report is in this message or in an earlier one.
+	HeldResults   []*HeldResult `protobuf:"bytes,60,rep,name=held_results,json=heldResults,proto3" json:"held_results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerMessage) Reset() {
@@ -216,6 +219,65 @@ func (x *WorkerMessage) GetReturnedRecheckIds() []uint64 {
 	return nil
 }
 
+func (x *WorkerMessage) GetHeldResults() []*HeldResult {
+	if x != nil {
+		return x.HeldResults
+	}
+	return nil
+}
+
+type HeldResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CallId        uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	Responder     *Responder             `protobuf:"bytes,2,opt,name=responder,proto3" json:"responder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldResult) Reset() {
+	*x = HeldResult{}
+	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldResult) ProtoMessage() {}
+
+func (x *HeldResult) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldResult.ProtoReflect.Descriptor instead.
+func (*HeldResult) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HeldResult) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *HeldResult) GetResponder() *Responder {
+	if x != nil {
+		return x.Responder
+	}
+	return nil
+}
+
 type SessionSave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique within the session.
@@ -227,7 +289,7 @@ type SessionSave struct {
 
 func (x *SessionSave) Reset() {
 	*x = SessionSave{}
-	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	mi := &file_outstep_v1_work_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +301,7 @@ func (x *SessionSave) String() string {
 func (*SessionSave) ProtoMessage() {}
 
 func (x *SessionSave) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	mi := &file_outstep_v1_work_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +314,7 @@ func (x *SessionSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSave.ProtoReflect.Descriptor instead.
 func (*SessionSave) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SessionSave) GetId() uint64 {
@@ -296,7 +358,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_outstep_v1_work_proto_msgTypes[2]
+	mi := &file_outstep_v1_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +370,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[2]
+	mi := &file_outstep_v1_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +383,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Announcement) GetWorkerId() uint64 {
@@ -400,7 +462,7 @@ type CachedValues struct {
 
 func (x *CachedValues) Reset() {
 	*x = CachedValues{}
-	mi := &file_outstep_v1_work_proto_msgTypes[3]
+	mi := &file_outstep_v1_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +474,7 @@ func (x *CachedValues) String() string {
 func (*CachedValues) ProtoMessage() {}
 
 func (x *CachedValues) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[3]
+	mi := &file_outstep_v1_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +487,7 @@ func (x *CachedValues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedValues.ProtoReflect.Descriptor instead.
 func (*CachedValues) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CachedValues) GetRunUid() uint64 {
@@ -465,7 +527,7 @@ type AnnouncedCall struct {
 
 func (x *AnnouncedCall) Reset() {
 	*x = AnnouncedCall{}
-	mi := &file_outstep_v1_work_proto_msgTypes[4]
+	mi := &file_outstep_v1_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +539,7 @@ func (x *AnnouncedCall) String() string {
 func (*AnnouncedCall) ProtoMessage() {}
 
 func (x *AnnouncedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[4]
+	mi := &file_outstep_v1_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +552,7 @@ func (x *AnnouncedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnouncedCall.ProtoReflect.Descriptor instead.
 func (*AnnouncedCall) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AnnouncedCall) GetCallId() uint64 {
@@ -552,6 +614,8 @@ type CallReport struct {
 	HasContent bool `protobuf:"varint,12,opt,name=has_content,json=hasContent,proto3" json:"has_content,omitempty"`
 	// With OUTCOME_SUCCEEDED: the part of the task's time that the service took.
 	LatencyMicroseconds int64 `protobuf:"varint,13,opt,name=latency_microseconds,json=latencyMicroseconds,proto3" json:"latency_microseconds,omitempty"`
+	// With OUTCOME_SUCCEEDED: set only if the run's description does not list it.
+	Responder *Responder `protobuf:"bytes,60,opt,name=responder,proto3" json:"responder,omitempty"`
 	// The status of a failed attempt's response, or 0.
 	HttpStatus int32 `protobuf:"varint,16,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
 	// The service's machine acknowledged no packet for several seconds.
@@ -566,7 +630,7 @@ type CallReport struct {
 
 func (x *CallReport) Reset() {
 	*x = CallReport{}
-	mi := &file_outstep_v1_work_proto_msgTypes[5]
+	mi := &file_outstep_v1_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +642,7 @@ func (x *CallReport) String() string {
 func (*CallReport) ProtoMessage() {}
 
 func (x *CallReport) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[5]
+	mi := &file_outstep_v1_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +655,7 @@ func (x *CallReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReport.ProtoReflect.Descriptor instead.
 func (*CallReport) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CallReport) GetCallId() uint64 {
@@ -657,6 +721,13 @@ func (x *CallReport) GetLatencyMicroseconds() int64 {
 	return 0
 }
 
+func (x *CallReport) GetResponder() *Responder {
+	if x != nil {
+		return x.Responder
+	}
+	return nil
+}
+
 func (x *CallReport) GetHttpStatus() int32 {
 	if x != nil {
 		return x.HttpStatus
@@ -689,7 +760,7 @@ func (x *CallReport) GetIsTruncationProbe() bool {
 type CoordinatorMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sent before a run's first task in the session, and again after its settings change.
-	// The worker reads uid, name, spec and model_changes.
+	// The worker reads uid, name, spec, model_changes and provenance.
 	Runs  []*Run  `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	Tasks []*Task `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// Predictions whose input proved true. They continue as ordinary calls.
@@ -720,7 +791,7 @@ type CoordinatorMessage struct {
 
 func (x *CoordinatorMessage) Reset() {
 	*x = CoordinatorMessage{}
-	mi := &file_outstep_v1_work_proto_msgTypes[6]
+	mi := &file_outstep_v1_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +803,7 @@ func (x *CoordinatorMessage) String() string {
 func (*CoordinatorMessage) ProtoMessage() {}
 
 func (x *CoordinatorMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[6]
+	mi := &file_outstep_v1_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +816,7 @@ func (x *CoordinatorMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorMessage.ProtoReflect.Descriptor instead.
 func (*CoordinatorMessage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CoordinatorMessage) GetRuns() []*Run {
@@ -873,7 +944,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_outstep_v1_work_proto_msgTypes[7]
+	mi := &file_outstep_v1_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +956,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[7]
+	mi := &file_outstep_v1_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +969,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Task) GetCallId() uint64 {
@@ -983,7 +1054,7 @@ var File_outstep_v1_work_proto protoreflect.FileDescriptor
 const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/work.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x8e\x03\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xc9\x03\n" +
 	"\rWorkerMessage\x12<\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x18.outstep.v1.AnnouncementR\fannouncement\x120\n" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
@@ -993,7 +1064,12 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x05saves\x18\x06 \x03(\v2\x17.outstep.v1.SessionSaveR\x05saves\x12\x18\n" +
 	"\awarning\x18\a \x01(\tR\awarning\x12.\n" +
 	"\x13cannot_send_records\x18\b \x01(\bR\x11cannotSendRecords\x120\n" +
-	"\x14returned_recheck_ids\x18\t \x03(\x04R\x12returnedRecheckIds\"P\n" +
+	"\x14returned_recheck_ids\x18\t \x03(\x04R\x12returnedRecheckIds\x129\n" +
+	"\fheld_results\x18< \x03(\v2\x16.outstep.v1.HeldResultR\vheldResults\"Z\n" +
+	"\n" +
+	"HeldResult\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
+	"\tresponder\x18\x02 \x01(\v2\x15.outstep.v1.ResponderR\tresponder\"P\n" +
 	"\vSessionSave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.outstep.v1.SaveRequestR\arequest\"\xe9\x03\n" +
@@ -1022,7 +1098,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x1b\n" +
-	"\turl_index\x18\b \x01(\x05R\burlIndex\"\xcd\x04\n" +
+	"\turl_index\x18\b \x01(\x05R\burlIndex\"\x82\x05\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -1035,7 +1111,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\bunbilled\x18\a \x01(\bR\bunbilled\x12\x1f\n" +
 	"\vhas_content\x18\f \x01(\bR\n" +
 	"hasContent\x121\n" +
-	"\x14latency_microseconds\x18\r \x01(\x03R\x13latencyMicroseconds\x12\x1f\n" +
+	"\x14latency_microseconds\x18\r \x01(\x03R\x13latencyMicroseconds\x123\n" +
+	"\tresponder\x18< \x01(\v2\x15.outstep.v1.ResponderR\tresponder\x12\x1f\n" +
 	"\vhttp_status\x18\x10 \x01(\x05R\n" +
 	"httpStatus\x12 \n" +
 	"\fis_path_lost\x18\x11 \x01(\bR\n" +
@@ -1100,44 +1177,49 @@ func file_outstep_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_outstep_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_outstep_v1_work_proto_goTypes = []any{
 	(Outcome)(0),                // 0: outstep.v1.Outcome
 	(*WorkerMessage)(nil),       // 1: outstep.v1.WorkerMessage
-	(*SessionSave)(nil),         // 2: outstep.v1.SessionSave
-	(*Announcement)(nil),        // 3: outstep.v1.Announcement
-	(*CachedValues)(nil),        // 4: outstep.v1.CachedValues
-	(*AnnouncedCall)(nil),       // 5: outstep.v1.AnnouncedCall
-	(*CallReport)(nil),          // 6: outstep.v1.CallReport
-	(*CoordinatorMessage)(nil),  // 7: outstep.v1.CoordinatorMessage
-	(*Task)(nil),                // 8: outstep.v1.Task
-	nil,                         // 9: outstep.v1.Announcement.CallCountsEntry
-	nil,                         // 10: outstep.v1.CallReport.UsageEntry
-	(*SaveRequest)(nil),         // 11: outstep.v1.SaveRequest
-	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
-	(*Run)(nil),                 // 13: outstep.v1.Run
-	(*Input)(nil),               // 14: outstep.v1.Input
+	(*HeldResult)(nil),          // 2: outstep.v1.HeldResult
+	(*SessionSave)(nil),         // 3: outstep.v1.SessionSave
+	(*Announcement)(nil),        // 4: outstep.v1.Announcement
+	(*CachedValues)(nil),        // 5: outstep.v1.CachedValues
+	(*AnnouncedCall)(nil),       // 6: outstep.v1.AnnouncedCall
+	(*CallReport)(nil),          // 7: outstep.v1.CallReport
+	(*CoordinatorMessage)(nil),  // 8: outstep.v1.CoordinatorMessage
+	(*Task)(nil),                // 9: outstep.v1.Task
+	nil,                         // 10: outstep.v1.Announcement.CallCountsEntry
+	nil,                         // 11: outstep.v1.CallReport.UsageEntry
+	(*Responder)(nil),           // 12: outstep.v1.Responder
+	(*SaveRequest)(nil),         // 13: outstep.v1.SaveRequest
+	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
+	(*Run)(nil),                 // 15: outstep.v1.Run
+	(*Input)(nil),               // 16: outstep.v1.Input
 }
 var file_outstep_v1_work_proto_depIdxs = []int32{
-	3,  // 0: outstep.v1.WorkerMessage.announcement:type_name -> outstep.v1.Announcement
-	6,  // 1: outstep.v1.WorkerMessage.reports:type_name -> outstep.v1.CallReport
-	2,  // 2: outstep.v1.WorkerMessage.saves:type_name -> outstep.v1.SessionSave
-	11, // 3: outstep.v1.SessionSave.request:type_name -> outstep.v1.SaveRequest
-	5,  // 4: outstep.v1.Announcement.calls:type_name -> outstep.v1.AnnouncedCall
-	9,  // 5: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
-	12, // 6: outstep.v1.Announcement.round_trip_time:type_name -> google.protobuf.Duration
-	4,  // 7: outstep.v1.Announcement.cached_values:type_name -> outstep.v1.CachedValues
-	0,  // 8: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
-	12, // 9: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
-	10, // 10: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
-	13, // 11: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
-	8,  // 12: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
-	14, // 13: outstep.v1.Task.input:type_name -> outstep.v1.Input
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: outstep.v1.WorkerMessage.announcement:type_name -> outstep.v1.Announcement
+	7,  // 1: outstep.v1.WorkerMessage.reports:type_name -> outstep.v1.CallReport
+	3,  // 2: outstep.v1.WorkerMessage.saves:type_name -> outstep.v1.SessionSave
+	2,  // 3: outstep.v1.WorkerMessage.held_results:type_name -> outstep.v1.HeldResult
+	12, // 4: outstep.v1.HeldResult.responder:type_name -> outstep.v1.Responder
+	13, // 5: outstep.v1.SessionSave.request:type_name -> outstep.v1.SaveRequest
+	6,  // 6: outstep.v1.Announcement.calls:type_name -> outstep.v1.AnnouncedCall
+	10, // 7: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
+	14, // 8: outstep.v1.Announcement.round_trip_time:type_name -> google.protobuf.Duration
+	5,  // 9: outstep.v1.Announcement.cached_values:type_name -> outstep.v1.CachedValues
+	0,  // 10: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
+	14, // 11: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
+	11, // 12: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
+	12, // 13: outstep.v1.CallReport.responder:type_name -> outstep.v1.Responder
+	15, // 14: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
+	9,  // 15: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
+	16, // 16: outstep.v1.Task.input:type_name -> outstep.v1.Input
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_work_proto_init() }
@@ -1146,6 +1228,7 @@ func file_outstep_v1_work_proto_init() {
 		return
 	}
 	file_outstep_v1_input_proto_init()
+	file_outstep_v1_provenance_proto_init()
 	file_outstep_v1_run_proto_init()
 	file_outstep_v1_shard_proto_init()
 	type x struct{}
@@ -1154,7 +1237,7 @@ func file_outstep_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_work_proto_rawDesc), len(file_outstep_v1_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
