@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +25,7 @@ import (
 	"outstep/internal/rpc/transport"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
+	"outstep/test/fixtures/loopback"
 )
 
 const (
@@ -85,12 +85,12 @@ func startFakeCluster(t testing.TB) *fakeCluster {
 		sessions: make(chan *fakeSession, capacity), saves: make(chan *fakeSave, capacity),
 		fetches: make(chan *fakeFetch, capacity), modelCalls: make(chan *modelCall, capacity),
 	}
-	service := httptest.NewServer(http.HandlerFunc(cluster.serveModel))
+	service := loopback.NewServer(http.HandlerFunc(cluster.serveModel))
 	t.Cleanup(service.Close)
 	cluster.modelURL = service.URL
 
 	listen := func() net.Listener {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := loopback.Listen()
 		require.NoError(t, err)
 		return listener
 	}

@@ -4,8 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"testing"
+
+	"outstep/test/fixtures/loopback"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
@@ -15,7 +16,7 @@ import (
 func TestThePageShowsTheCachedShareAndItsCollapse(t *testing.T) {
 	t.Parallel()
 	page, release := startBrowser(t), make(chan struct{})
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var input struct{ Step int }
 		assert.NoError(t, json.NewDecoder(request.Body).Decode(&input))
 		cachedCount := 80

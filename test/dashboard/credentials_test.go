@@ -2,7 +2,6 @@ package dashboard
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strconv"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/rpc/transport"
+	"outstep/test/fixtures/loopback"
 )
 
 func (town *town) sendRequest(method, path, authorization string) (statusCode int) {
@@ -70,7 +70,7 @@ func TestAPageSignsForEachServerBehindAProxy(t *testing.T) {
 	town.submitRun("demo", agents)
 	var requestCount atomic.Int64
 	var hasEqualAddresses atomic.Bool
-	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+	proxy := loopback.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		server := town.cluster.Servers[int(requestCount.Add(1))%len(town.cluster.Servers)]
 		request.SetURL(&url.URL{Scheme: "http", Host: server.Address})
 	}, ModifyResponse: func(response *http.Response) error {

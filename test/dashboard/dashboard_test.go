@@ -2,7 +2,6 @@ package dashboard
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -12,6 +11,7 @@ import (
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
 	"outstep/test/fixtures/certificates"
+	"outstep/test/fixtures/loopback"
 )
 
 func TestDashboardFollowsRunFromSignInToPlaybackOverTLS(t *testing.T) {
@@ -69,7 +69,7 @@ func TestDashboardContinuesOnAnotherServer(t *testing.T) {
 	page.waitForText("#replicas", "1 failure")
 
 	// Server 4 never joins, so server 1 keeps its vote.
-	absent := httptest.NewServer(http.NotFoundHandler())
+	absent := loopback.NewServer(http.NotFoundHandler())
 	defer absent.Close()
 	_, err := town.client.ChangeMembership(t.Context(), api.MembershipChange{
 		Added: []api.ServerAddress{{ID: 4, Address: absent.Listener.Addr().String()}}, DecommissionedIDs: []uint64{1},

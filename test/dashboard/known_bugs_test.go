@@ -2,7 +2,6 @@ package dashboard
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 
 	"outstep/internal/rpc/transport"
 	"outstep/test/fixtures/knownbug"
+	"outstep/test/fixtures/loopback"
 )
 
 func TestTheNextOwnerOfATunnelsPortCannotReadFromAServer(t *testing.T) {
@@ -22,7 +22,7 @@ func TestTheNextOwnerOfATunnelsPortCannotReadFromAServer(t *testing.T) {
 	tunnel := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: town.cluster.Servers[0].Address})
 	var hasNextOwner atomic.Bool
 	var receivedAuthorization atomic.Value
-	port := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	port := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !hasNextOwner.Load() {
 			tunnel.ServeHTTP(writer, request)
 			return

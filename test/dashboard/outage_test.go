@@ -3,7 +3,6 @@ package dashboard
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
@@ -15,12 +14,13 @@ import (
 
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
+	"outstep/test/fixtures/loopback"
 )
 
 // openThroughProxy shows the run "demo" of target, whose server appears to have been started by an operator.
 // The proxy aborts every request while target is nil.
 func openThroughProxy(page browser, target *atomic.Pointer[town]) {
-	proxy := httptest.NewServer(&httputil.ReverseProxy{
+	proxy := loopback.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
 			if town := target.Load(); town != nil {
 				request.SetURL(&url.URL{Scheme: "http", Host: town.cluster.Servers[0].Address})

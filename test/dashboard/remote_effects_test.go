@@ -4,18 +4,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"outstep/internal/rpc/transport"
 	"outstep/internal/world"
+	"outstep/test/fixtures/loopback"
 )
 
 func TestTheInspectorShowsRoomsFollowsMessagesAndTheirWaits(t *testing.T) {
 	t.Parallel()
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var input struct {
 			Step  int
 			Agent struct{ ID string }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +21,7 @@ import (
 	"outstep/internal/cli/scenario"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/world"
+	"outstep/test/fixtures/loopback"
 )
 
 const (
@@ -77,7 +77,7 @@ type model struct {
 
 func startModel(t *testing.T) *model {
 	model := &model{heldStatuses: make(chan int)}
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var input struct {
 			Step  int
 			Agent struct{ ID string }

@@ -2,8 +2,9 @@ package e2e
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"testing"
+
+	"outstep/test/fixtures/loopback"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,7 @@ func TestCommandsSendNothingWithAnEffectToAServerOfAnotherVersion(t *testing.T) 
 	t.Parallel()
 	path := startModel(t, respondIdle).writeScenario(t, 1, sleeperAgents...)
 	for _, version := range [][]string{nil, {"999"}} {
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		server := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			assert.Equal(t, http.MethodGet, request.Method)
 			writer.Header()["Outstep-Api-Version"] = version
 			writer.Header().Set("Cache-Control", "no-store")

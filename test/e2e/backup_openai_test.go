@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/test/fixtures/loopback"
 	"outstep/test/openaitest"
 )
 
@@ -19,7 +19,7 @@ import (
 // request, so the rerun passes only if this build sends the same bytes and drops the same memories.
 func TestARestoredRunKeepsItsPrompts(t *testing.T) {
 	t.Parallel()
-	mock := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	mock := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		reply := fmt.Sprintf(`{"say": "%x", "remember": "%[1]x"}`, sha256.Sum256(body))
 		openaitest.WriteCompletion(writer, reply, "stop")

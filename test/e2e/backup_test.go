@@ -7,7 +7,6 @@ import (
 	"io"
 	"log"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
@@ -21,6 +20,7 @@ import (
 
 	"outstep/internal/cli/localcluster"
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 )
 
 // respondRandomly never repeats an answer, so a step that is computed again differs. It rarely changes private.
@@ -225,7 +225,7 @@ func (cluster *cluster) startProxy(t *testing.T, serverIndex int, proxy *httputi
 		rewrite(request)
 	}
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
-	server := httptest.NewServer(proxy)
+	server := loopback.NewServer(proxy)
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String() + "," + strings.Join(cluster.GetServerAddresses(), ",")
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/storage/backupfile"
+	"outstep/test/fixtures/loopback"
 )
 
 // startModifyingProxy returns the address of a reverse proxy of one server.
@@ -23,7 +23,7 @@ func (cluster *cluster) startModifyingProxy(t *testing.T, modifyResponse func(*h
 		modifyResponse(response)
 		return nil
 	}
-	server := httptest.NewServer(proxy)
+	server := loopback.NewServer(proxy)
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String()
 }

@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/localcluster"
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 )
 
 const smallCityScenario = `seed: 7
@@ -43,7 +43,7 @@ func TestCityEqualsLockstepAfterFailoversAForkAndARestore(t *testing.T) {
 			cluster := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 2, SlotCount: 8})
 			var callCount atomic.Int64
 			failoverDue, handler := make(chan chan struct{}, 3), stub.NewHandlers(stub.Options{})[0]
-			model := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			model := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				if count := callCount.Add(1); count%500 == 0 && count <= 1500 {
 					release := make(chan struct{})
 					failoverDue <- release

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -13,6 +12,7 @@ import (
 	"outstep/internal/cli/scenario"
 	"outstep/internal/world"
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 	"outstep/test/fixtures/referencerun"
 )
 
@@ -39,7 +39,7 @@ model:
 func TestCityEqualsLockstepInExportVerifyAndInput(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	model := httptest.NewServer(stub.NewHandlers(stub.Options{})[0])
+	model := loopback.NewServer(stub.NewHandlers(stub.Options{})[0])
 	t.Cleanup(model.Close)
 	writeScenario := func(source string) string {
 		return writeFile(t, t.TempDir(), "city.yaml", fmt.Sprintf(cityScenario, source, model.URL))

@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 	"outstep/test/openaitest"
 )
 
@@ -110,7 +110,7 @@ func TestIdleTownContinuesAfterARestoreAndPastItsLastStep(t *testing.T) {
 func TestOpenAIExampleWalksAndWaitsInIdleSteps(t *testing.T) {
 	t.Parallel()
 	var completionCount atomic.Int64
-	mock := httptest.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, _ *openaitest.Request) {
+	mock := loopback.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, _ *openaitest.Request) {
 		completionCount.Add(1)
 		openaitest.WriteCompletion(writer, `{"say":"","destination":{"x":30,"y":20},"remember":"","wait":15}`, "stop")
 	}))

@@ -3,13 +3,13 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 	"outstep/test/openaitest"
 )
 
@@ -122,7 +122,7 @@ func TestResubmissionChangesTheParamsOfOpenSteps(t *testing.T) {
 
 func TestOpenAIMessageToAnUnknownRecipientReturnsToItsSender(t *testing.T) {
 	t.Parallel()
-	mock := httptest.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
+	mock := loopback.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
 		reply := fmt.Sprintf(`{"say":%q,"send":[{"to":"ada","text":"no"},{"to":"Nobody","text":"yes"}]}`,
 			request.Messages[1].Content)
 		openaitest.WriteCompletion(writer, reply, "stop")

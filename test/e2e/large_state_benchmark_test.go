@@ -8,11 +8,12 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"slices"
 	"testing"
 	"time"
+
+	"outstep/test/fixtures/loopback"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
@@ -74,7 +75,7 @@ func (town *memoryTown) measureRun(b *testing.B) {
 // BenchmarkCrowdFetch runs 3,000 agents that all see each other's public values of 3 KiB, on 200 one-slot workers.
 // Its calls alone take 9 s, and the workers need 1,843 MB of values.
 func BenchmarkCrowdFetch(b *testing.B) {
-	service := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	service := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		latency := time.After(300 * time.Millisecond)
 		_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, request.Body, make([]byte, 256<<10))
 		<-latency

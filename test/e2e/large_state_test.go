@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,6 +18,7 @@ import (
 
 	"outstep/internal/cli/localcluster"
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 )
 
 // drawText returns text that a compressor can shrink only by a quarter.
@@ -66,7 +66,7 @@ func newGrowingTown(agentCount, stepCount int) *memoryTown {
 // writeScenario starts a model that checks the private value of every request.
 func (town *memoryTown) writeScenario(t testing.TB) string {
 	var wrongInputCount atomic.Int64
-	service := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	service := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body := make([]byte, request.ContentLength)
 		_, _ = io.ReadFull(request.Body, body)
 		var step, agent int

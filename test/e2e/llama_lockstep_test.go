@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"regexp"
@@ -17,6 +16,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"outstep/test/fixtures/loopback"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -38,7 +39,7 @@ func startRequestRecorder(b *testing.B, serverURL string) *requestRecorder {
 	forwarder := httputil.NewSingleHostReverseProxy(target)
 	// llama.cpp closes idle connections, and a request on one would fail.
 	forwarder.Transport = &http.Transport{DisableKeepAlives: true}
-	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	proxy := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if body, err := io.ReadAll(request.Body); err == nil {
 			recorder.addRequest(request.Header, body)
 			request.Body = io.NopCloser(bytes.NewReader(body))

@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"outstep/test/fixtures/loopback"
 
 	"github.com/stretchr/testify/require"
 )
@@ -70,7 +71,7 @@ type mockModel struct {
 
 func startModel(t *testing.T, respond func(*call)) *mockModel {
 	model, attemptCounts := &mockModel{}, map[string]int{}
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
 		if err != nil {
 			return

@@ -7,7 +7,6 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httptrace"
 	"net/http/httputil"
 	"net/textproto"
@@ -23,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 	"outstep/test/fixtures/tcpproxy"
 )
 
@@ -81,7 +81,7 @@ func startProxiedCluster(t *testing.T, serverCount, shardCount int, serverFlags 
 		cluster.servers = append(cluster.servers, startWithFileLimit(t, testFileLimit, arguments...))
 		cluster.servers[index].waitForOutput("server started")
 	}
-	model := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	model := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		time.Sleep(50 * time.Millisecond)
 		fmt.Fprint(writer, "{}")
 	}))
@@ -248,7 +248,7 @@ func TestASmallSubmissionOnSlowLinksGetsInterimResponses(t *testing.T) {
 		request.SetURL(&url.URL{Scheme: "http", Host: cluster.addresses[0]})
 		request.Out = request.Out.WithContext(httptrace.WithClientTrace(request.Out.Context(), trace))
 	}
-	observer := httptest.NewServer(&httputil.ReverseProxy{Rewrite: rewrite, ErrorLog: log.New(io.Discard, "", 0)})
+	observer := loopback.NewServer(&httputil.ReverseProxy{Rewrite: rewrite, ErrorLog: log.New(io.Discard, "", 0)})
 	t.Cleanup(observer.Close)
 	cluster.setBulkDelay(hangTimeout)
 	cluster.startSubmit("large", largeAgentLine, observer.Listener.Addr().String()).requireExit(0)

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -11,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 	"outstep/test/openaitest"
 )
 
@@ -19,7 +19,7 @@ func TestARunAndItsForksKeepTheRevisionOfTheAdapter(t *testing.T) {
 	t.Parallel()
 	var mutex sync.Mutex
 	cacheKeysByPrompt := map[string]string{}
-	mock := httptest.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
+	mock := loopback.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		cacheKeysByPrompt[request.Messages[1].Content] = request.PromptCacheKey

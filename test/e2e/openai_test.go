@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 	"outstep/test/openaitest"
 )
 
@@ -20,7 +20,7 @@ func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing
 	t.Parallel()
 	const apiKey, agentCount, stepCount = "test-key-0123456789", 6, 20
 	var requestCount, completionCount, quota atomic.Int64
-	mock := httptest.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
+	mock := loopback.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
 		// Everyone walks to the well, and passes on the baker's invitation after hearing it.
 		say := ""
 		if strings.Contains(request.Messages[0].Content+request.Messages[1].Content, "feast") {

@@ -2,12 +2,12 @@ package e2e
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/test/fixtures/loopback"
 	"outstep/test/openaitest"
 )
 
@@ -36,7 +36,7 @@ func TestParamsAreInEveryRequestAndCannotChange(t *testing.T) {
 
 func TestOpenAIPromptsCanPrintParams(t *testing.T) {
 	t.Parallel()
-	mock := httptest.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
+	mock := loopback.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
 		openaitest.WriteCompletion(writer, `{"say":"`+request.Messages[1].Content+`"}`, "stop")
 	}))
 	defer mock.Close()

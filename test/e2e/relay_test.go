@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"regexp"
 	"slices"
 	"strings"
@@ -21,6 +20,7 @@ import (
 	"outstep/internal/world"
 	"outstep/test/fixtures/certificates"
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 )
 
 // The limit admits 96 clients, so few workers get a second connection for their records and fetches.
@@ -77,7 +77,7 @@ func TestRelaysWithTLSCarryTheLargestRecordsAtTheFileLimit(t *testing.T) {
 		return fmt.Appendf(nil, `"%s"`, drawText(agent*(stepCount+1)+step, size))
 	}
 	var callCount atomic.Int64
-	service := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	service := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		callCount.Add(1)
 		body, _ := io.ReadAll(request.Body)
 		var step, agent int

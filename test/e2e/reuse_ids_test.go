@@ -2,11 +2,11 @@ package e2e
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/test/fixtures/loopback"
 	"outstep/test/openaitest"
 )
 
@@ -29,7 +29,7 @@ func TestAForkThatShiftsIndexesReusesAgentsThatFollowAnAdjacentID(t *testing.T) 
 
 func TestAForkDoesNotReuseTheBounceOfAMessageToAnAddedAgent(t *testing.T) {
 	t.Parallel()
-	mock := httptest.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, _ *openaitest.Request) {
+	mock := loopback.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, _ *openaitest.Request) {
 		openaitest.WriteCompletion(writer, `{"send":[{"to":"mayor","text":"hello"}]}`, "stop")
 	}))
 	t.Cleanup(mock.Close)

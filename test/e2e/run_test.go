@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"io/fs"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 )
 
 // listChildren returns the process ids of the children of `outstep run`, by subcommand.
@@ -210,7 +210,7 @@ func TestRunExitsWhenPausedAndTheSameCommandResumes(t *testing.T) {
 
 func TestRunRefusesAnAddressInUse(t *testing.T) {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	defer listener.Close()
 	path := startModel(t, respondIdle).writeScenario(t, 1, buildAgentLines(1)...)

@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"io"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strings"
@@ -13,6 +12,7 @@ import (
 
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/loopback"
 )
 
 // BenchmarkReadCommands times whole commands on completed runs, every record of which it has checked.
@@ -33,7 +33,7 @@ func BenchmarkReadCommands(b *testing.B) {
 			})
 			require.NoError(b, err)
 			defer cluster.Kill()
-			model := httptest.NewServer(stub.NewHandlers(stub.Options{})[0])
+			model := loopback.NewServer(stub.NewHandlers(stub.Options{})[0])
 			defer model.Close()
 			runCommand := func(b *testing.B, output io.Writer, line string) {
 				servers := strings.Join(cluster.GetServerAddresses(), ",")

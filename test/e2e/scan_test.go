@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"outstep/test/fixtures/loopback"
 
 	"github.com/stretchr/testify/require"
 )
@@ -30,7 +31,7 @@ func (run *run) countReceivedBytes(encoding, name string, arguments ...string) (
 		response.Body = io.NopCloser(bytes.NewReader(body))
 		return err
 	}
-	server := httptest.NewServer(proxy)
+	server := loopback.NewServer(proxy)
 	defer server.Close()
 	arguments = append([]string{name, run.id, "--servers", server.Listener.Addr().String()}, arguments...)
 	return runOutstep(run.t, arguments...), int(total.Load())
@@ -71,7 +72,7 @@ func TestInputRequestsTheStatusOnce(t *testing.T) {
 		}
 		return nil
 	}
-	server := httptest.NewServer(proxy)
+	server := loopback.NewServer(proxy)
 	defer server.Close()
 	require.NotEmpty(t, runOutstep(t, "input", run.id, "a01", "3", "--servers", server.Listener.Addr().String()))
 	require.EqualValues(t, 1, statusCount.Load())

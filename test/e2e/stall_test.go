@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,6 +21,7 @@ import (
 	"outstep/internal/cli/localcluster"
 	"outstep/internal/rpc"
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 )
 
 // A request of 6 MB exceeds the socket buffers, so the worker never finishes writing it.
@@ -32,7 +31,7 @@ func TestAModelThatReadsNoRequestDelaysNoCommandAndNoOtherRun(t *testing.T) {
 	// A command that waited for the request would take over 20 s.
 	const commandTimeout = 15 * time.Second
 	var requestCount atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+	server := loopback.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		requestCount.Add(1)
 		<-t.Context().Done()
 	}))
@@ -72,7 +71,7 @@ func startFetchProxy(t *testing.T, target string, isFailing *atomic.Bool) (addre
 		}
 		return forwardCall(inbound, connection, method)
 	}))
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	go func() { _ = proxy.Serve(listener) }()
 	t.Cleanup(proxy.Stop)

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"sync/atomic"
 	"testing"
 
@@ -16,6 +15,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 )
 
 // firstReleaseServer ignores the metadata of calls, and checks a version only in the header of Deliver.
@@ -28,7 +28,7 @@ type firstReleaseServer struct {
 }
 
 func startFirstReleaseServer(t *testing.T) *firstReleaseServer {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	old, server := &firstReleaseServer{address: listener.Addr().String()}, grpc.NewServer()
 	rpc.RegisterShardServiceServer(server, old)

@@ -16,6 +16,7 @@ import (
 	"outstep/test/faults/cluster"
 	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 )
 
 func TestInputThatTakesSecondsToArriveEndsNoSession(t *testing.T) {
@@ -55,7 +56,7 @@ func TestInboxThatTakesLongerThanTheFetchTimeoutArrives(t *testing.T) {
 
 // startBufferingProxy reads all that target sends at once, and forwards one such read in each interval.
 func startBufferingProxy(t *testing.T, target string, interval *atomic.Int64) (address string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	forwardConnection := func(client net.Conn) {

@@ -17,6 +17,7 @@ import (
 	"outstep/test/faults/cluster"
 	"outstep/test/fixtures/certificates"
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 )
 
 func TestRefusedTLSHandshakeIsNotBilled(t *testing.T) {
@@ -38,7 +39,7 @@ func TestRefusedTLSHandshakeIsNotBilled(t *testing.T) {
 func TestConnectionTimeoutAppliesBehindAProxy(t *testing.T) {
 	longtest.SkipIfShort(t)
 	var connectCount atomic.Int64
-	proxy := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+	proxy := loopback.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		connectCount.Add(1)
 		<-t.Context().Done()
 	}))

@@ -9,10 +9,10 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
+	"outstep/test/fixtures/loopback"
 	"outstep/test/openaitest"
 )
 
@@ -50,7 +50,7 @@ type mockModel struct {
 // startModel answers each call with the JSON encoding of the result of respond.
 func startModel(t *testing.T, respond func(*modelCall) any) *mockModel {
 	model := &mockModel{}
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := loopback.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
 		call := &modelCall{request: request, body: body, statusCode: http.StatusOK}
 		if err != nil || json.Unmarshal(body, call) != nil {

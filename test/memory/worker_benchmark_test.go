@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/world"
+	"outstep/test/fixtures/loopback"
 )
 
 // binaryVariable names an outstep executable to measure instead of the working tree's.
@@ -107,7 +107,7 @@ func BenchmarkWorkerMemory(b *testing.B) {
 
 func (workload *workload) measureRun(b *testing.B, binary string) {
 	var callCount atomic.Int64
-	service := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	service := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		parts := workload.buildResponse(callCount.Add(1))
 		buffer := make([]byte, 256<<10) // io.Discard alone would read 8 KiB at a time
 		_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, request.Body, buffer)

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
 )
 
 // visibleState carries the step in Public, which exposes a state of the wrong
@@ -110,7 +110,7 @@ func replayTrace(t *testing.T, binary string, trace movementTrace, metric string
 		t: t, trace: trace, metric: metric, radius: max(width, height) / 8, maxNeighbors: maxNeighbors,
 		calledSteps: make([]int, len(trace[0])),
 	}
-	server := httptest.NewServer(service)
+	server := loopback.NewServer(service)
 	defer server.Close()
 
 	directory := t.TempDir()

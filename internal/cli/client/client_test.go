@@ -3,7 +3,6 @@ package client
 import (
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
+	"outstep/test/fixtures/loopback"
 )
 
 var testRun = api.RunReference{ID: "town"}
@@ -19,7 +19,7 @@ var testRun = api.RunReference{ID: "town"}
 func newTestClient(t *testing.T, handlers ...http.HandlerFunc) *Client {
 	var addresses []string
 	for _, handler := range handlers {
-		server := httptest.NewServer(handler)
+		server := loopback.NewServer(handler)
 		t.Cleanup(server.Close)
 		addresses = append(addresses, server.Listener.Addr().String())
 	}

@@ -12,6 +12,7 @@ import (
 
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
+	"outstep/test/fixtures/loopback"
 )
 
 func TestARequestOutlivesEveryGivenServerAndAvoidsAnotherCluster(t *testing.T) {
@@ -35,7 +36,7 @@ func TestARequestOutlivesEveryGivenServerAndAvoidsAnotherCluster(t *testing.T) {
 				foreignRequestCount.Add(1)
 			}
 		}
-		server := httptest.NewServer(http.HandlerFunc(serve))
+		server := loopback.NewServer(http.HandlerFunc(serve))
 		t.Cleanup(server.Close)
 		servers = append(servers, server)
 		listed = append(listed, api.ServerAddress{ID: id, Address: server.Listener.Addr().String()})

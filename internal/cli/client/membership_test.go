@@ -2,7 +2,6 @@ package client
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -12,6 +11,7 @@ import (
 
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
+	"outstep/test/fixtures/loopback"
 )
 
 func TestRecoverCluster_RefusesToExcludeAServerThatAnswers(t *testing.T) {
@@ -22,7 +22,7 @@ func TestRecoverCluster_RefusesToExcludeAServerThatAnswers(t *testing.T) {
 			view.Servers = append(view.Servers,
 				api.ServerHealth{ServerAddress: api.ServerAddress{ID: memberID + 1}, State: api.ServerActive})
 		}
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		server := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == healthPath {
 				assert.NoError(t, json.MarshalWrite(writer, view))
 				return
@@ -52,7 +52,7 @@ func TestRecoverCluster_RefusesToExcludeAServerThatAnswers(t *testing.T) {
 func TestRecoverCluster_AsksALostServerThatHasNotAnsweredThePollYet(t *testing.T) {
 	var addresses []api.ServerAddress
 	for id := uint64(1); id <= 2; id++ {
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		server := loopback.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			var response any = api.Recovery{Shards: []int32{0}}
 			switch path := request.URL.Path; {
 			case path == serverListPath && id == 2:

@@ -17,6 +17,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/transport"
+	"outstep/test/fixtures/loopback"
 	"outstep/test/fixtures/tcpproxy"
 )
 
@@ -106,7 +107,7 @@ func startCluster(t testing.TB, nodeCount uint64) *testCluster {
 	cluster := &testCluster{t: t, nodes: map[uint64]*testNode{}, proxies: map[[2]uint64]*tcpproxy.Proxy{}}
 	listeners := map[uint64]net.Listener{}
 	for id := uint64(1); id <= nodeCount; id++ {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := loopback.Listen()
 		require.NoError(t, err)
 		listeners[id], cluster.nodes[id] = listener, &testNode{id: id, changed: make(chan struct{})}
 		for dialer := range nodeCount + 1 {

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -21,6 +20,7 @@ import (
 	"outstep/internal/rpc/transport"
 	"outstep/internal/world"
 	"outstep/test/fixtures/fakeshards"
+	"outstep/test/fixtures/loopback"
 )
 
 const testUID, testAgentCount, testClock = 7, 8, 5
@@ -277,7 +277,7 @@ func TestRemoteStreamsReportTheirEndAndTheirFailure(t *testing.T) {
 	for nodeID, node := range map[uint64]*fakeshards.Node{
 		2: {State: &state}, 3: {State: &state, Intercept: failEvery(5, refuseMessage)},
 	} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := loopback.Listen()
 		require.NoError(t, err)
 		server := grpc.NewServer()
 		rpc.RegisterShardServiceServer(server, node)

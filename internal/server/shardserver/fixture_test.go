@@ -2,7 +2,6 @@ package shardserver
 
 import (
 	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +18,7 @@ import (
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/storage/store"
 	"outstep/internal/world"
+	"outstep/test/fixtures/loopback"
 )
 
 const (
@@ -117,7 +117,7 @@ func startService(t *testing.T) (rpc.ShardServiceClient, *fakeGroup) {
 		makeCreate(testUID, 1), makeStage(makeBatches(0)[0], 0, "ada"),
 		makePut(testUID, pb.RunState_RUN_STATE_RUNNING), makePut(testUID+1, pb.RunState_RUN_STATE_STAGING))
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(t, err)
 	grpcServer := grpc.NewServer()
 	service := newServer()

@@ -32,6 +32,7 @@ import (
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/statemachine"
+	"outstep/test/fixtures/loopback"
 )
 
 const testTimeout = 30 * time.Second
@@ -260,7 +261,7 @@ func (c *testCluster) openListener() net.Listener {
 	if c.isInMemory {
 		return bufconn.Listen(1 << 20)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := loopback.Listen()
 	require.NoError(c.t, err)
 	return listener
 }

@@ -8,7 +8,6 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -23,6 +22,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"outstep/test/fixtures/loopback"
 
 	"github.com/stretchr/testify/require"
 )
@@ -100,7 +101,7 @@ func Start(t testing.TB, config Config) *Cluster {
 // reserveHost returns a loopback address on whose firstPort it listens until the test ends.
 func reserveHost(t testing.TB) string {
 	for {
-		host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+		host := loopback.DrawHost()
 		listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(firstPort)))
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			require.NoError(t, err)
