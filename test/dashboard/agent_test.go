@@ -120,3 +120,16 @@ func TestAnOverrideInANameDoesNotReverseTheTextAfterIt(t *testing.T) {
 	page.runActions(chromedp.Click("#matches button"))
 	page.waitForText("#agent-id", `agent\u202e12`)
 }
+
+func TestNeighborsNameTheStepWhoseInputTheyAre(t *testing.T) {
+	t.Parallel()
+	page, town := startBrowser(t), startCluster(t, transport.Security{})
+	town.submitRun("demo", []world.Agent{{ID: "a"}, {ID: "b"}})
+	town.openPage(page, "?run=demo&agent=a&step=1")
+	page.waitForText("#values", "thought, 1")
+	page.waitForText("#neighbors-heading", "after step 1")
+	require.Equal(t, "Input of step 2. Show the input of step 1", page.getText("#neighbor-note"))
+	page.runActions(chromedp.Click("#neighbor-note button"))
+	page.waitForText("#neighbors-heading", "after step 0")
+	require.Equal(t, "Input of step 1. ", page.getText("#neighbor-note"))
+}

@@ -140,7 +140,7 @@ export class Inspector {
       record ? `step ${formatCount(step)} at (${record.x}, ${record.y})` : `has not reached step ${formatCount(step)}`,
       this.#outputs.findEntry(step)?.idle && " · idle");
     this.#outputs.renderEntries(this.#run, step, isLatest);
-    renderNeighbors(this.#details, this.#listedNeighborCount);
+    renderNeighbors(this.#details, this.#run, this.#listedNeighborCount);
     getElement("next-step").hidden = !isLatest || !isActive(this.#run);
     updateChildren("chain", ...(chain?.map(createStepRow) ?? [createText("muted", "Unknown.")]));
     if (isNewAgent) { // updateChildren keeps a row of the previous agent that has the focus.
@@ -173,8 +173,13 @@ async function loadInbox(run, index, step) {
   return messages.map((message) => `${JSON.stringify(message.from)} at step ${message.step}: ${message.body_json}`).join("\n");
 }
 
-function renderNeighbors({ ids, rules, record, neighbors, isComplete }, listedCount) {
+/** The neighbors are those on the map, and a call for a step receives the states of the step before. */
+function renderNeighbors({ ids, rules, step, record, neighbors, isComplete }, run, listedCount) {
   const omittedCount = neighbors.length - listedCount;
+  updateChildren("neighbors-heading", `Neighbors after step ${formatCount(step)}`);
+  updateChildren("neighbor-note", step < run.steps && `Input of step ${formatCount(step + 1)}. `,
+    step > run.first_step && createElement("button", { className: "link", name: "step", value: step - 1 },
+      `Show the input of step ${formatCount(step)}`));
   updateChildren("neighbor-count", `${formatCount(neighbors.length)}${isComplete ? "" : " so far"}, within ${formatCount(rules.radius)}`,
     Boolean(record?.follows) && " or followed");
   updateChildren("neighbors",
