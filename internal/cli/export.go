@@ -18,12 +18,13 @@ import (
 	"outstep/internal/cli/atomicfile"
 	"outstep/internal/cli/export"
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/projection"
 	"outstep/internal/world"
 )
 
 func init() { registerCommand(newExportCommand) }
 
-var exportFormats = map[string]func(io.Writer, []string, []*export.Field) export.Writer{
+var exportFormats = map[string]func(io.Writer, []string, []*projection.Field) export.Writer{
 	"jsonl": export.NewJSONLinesWriter, "parquet": export.NewParquetWriter,
 }
 
@@ -31,7 +32,7 @@ type exportOptions struct {
 	format, outputPath string
 	steps              stepRange
 	agentIDs           []string
-	fields             []*export.Field
+	fields             []*projection.Field
 }
 
 func newExportCommand() *cobra.Command {
@@ -53,7 +54,7 @@ func newExportCommand() *cobra.Command {
 	flags.StringArrayVar(&options.agentIDs, "agent", nil, "select the agent `ID` (repeatable)")
 	steps := flags.String("steps", ":", "select the inclusive `RANGE` FIRST:LAST, FIRST:, :LAST, one step, or last")
 	fieldNames := flags.StringSlice("fields", nil,
-		"select `NAMES` from "+strings.Join(export.ListFieldNames(), ",")+" (default: id to send)")
+		"select `NAMES` from "+strings.Join(projection.ListFieldNames(), ",")+" (default: id to send)")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("format",
 		cobra.FixedCompletions(slices.Sorted(maps.Keys(exportFormats)), cobra.ShellCompDirectiveNoFileComp)))
 	command.PreRunE = func(command *cobra.Command, _ []string) (err error) {
@@ -67,7 +68,7 @@ func newExportCommand() *cobra.Command {
 		if options.format == "parquet" && options.outputPath == "" && isTerminal(command.OutOrStdout()) {
 			return newInputError("Parquet is binary; pass --output or redirect stdout")
 		}
-		options.fields, err = export.SelectFields(*fieldNames)
+		options.fields, err = projection.SelectFields(*fieldNames)
 		if err != nil {
 			return newInputError("--fields: %w", err)
 		}
@@ -106,7 +107,7 @@ func (options *exportOptions) exportRecords(ctx context.Context, run openRun, ou
 	slices.Sort(agents)
 	selection := api.Selection{
 		FirstStep: firstStep, LastStep: lastStep,
-		Agents: api.BuildAgentRanges(agents...), Omitted: export.FindUnusedParts(options.fields),
+		Agents: api.BuildAgentRanges(agents...), Omitted: projection.FindUnusedParts(options.fields),
 	}
 	writer := exportFormats[options.format](output, ids, options.fields)
 	if err := run.ScanRecords(ctx, run.RunReference, selection, writer.WriteRecord); err != nil {

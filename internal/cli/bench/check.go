@@ -11,6 +11,7 @@ import (
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/export"
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/projection"
 	"outstep/internal/world"
 )
 
@@ -83,7 +84,7 @@ var errPrefixComplete = errors.New("the export has reached maxScanBytes")
 
 // measureExport times what `outstep export` does, and returns the last step that it exported.
 func measureExport(ctx context.Context, config Config, report *Report) (lastStep world.Step, err error) {
-	fields, err := export.SelectFields(nil)
+	fields, err := projection.SelectFields(nil)
 	if err != nil {
 		return 0, err
 	}

@@ -17,13 +17,17 @@ import (
 
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/scenario"
+	"outstep/internal/rpc/projection"
 	"outstep/internal/world"
 	"outstep/test/fixtures/referencerun"
 )
 
-type writerConstructor = func(io.Writer, []string, []*Field) Writer
+type writerConstructor = func(io.Writer, []string, []*projection.Field) Writer
 
 var (
+	allFields, _    = projection.SelectFields(projection.ListFieldNames())
+	recordFields, _ = projection.SelectFields(nil)
+
 	writerConstructors = map[string]writerConstructor{"jsonl": NewJSONLinesWriter, "parquet": NewParquetWriter}
 
 	sampleIDs     = []string{"a\"\n", "é/.."}
@@ -40,7 +44,7 @@ var (
 )
 
 func encodeRecords(t *testing.T, newWriter writerConstructor, records []world.Record, fieldNames ...string) []byte {
-	fields, err := SelectFields(fieldNames)
+	fields, err := projection.SelectFields(fieldNames)
 	require.NoError(t, err)
 	var output bytes.Buffer
 	writer := newWriter(&output, sampleIDs, fields)
@@ -83,13 +87,6 @@ func TestSelectedOptionalKeysAreNullWhileEmpty(t *testing.T) {
 	require.Equal(t, `{"room":"hall","follows":["é/.."],"counters":{"coins":-2},"send":[{"to":"é/..","body":7}]}
 {"room":null,"follows":null,"counters":null,"send":null}
 `, string(encodeRecords(t, NewJSONLinesWriter, recordsWithOptionalKeys, "room", "follows", "counters", "send")))
-}
-
-func TestSelectFieldsRefusesUnknownAndRepeatedNames(t *testing.T) {
-	_, err := SelectFields([]string{"id", "z"})
-	require.ErrorContains(t, err, `unknown field "z"; the fields are id, step, x, y`)
-	_, err = SelectFields([]string{"x", "x"})
-	require.ErrorContains(t, err, `"x" is listed twice`)
 }
 
 func TestParquetRowGroupsKeepTheRecordOrder(t *testing.T) {
@@ -176,7 +173,7 @@ func BenchmarkWriteRecord(b *testing.B) {
 	for name, newWriter := range writerConstructors {
 		b.Run(name, func(b *testing.B) {
 			var output countingWriter
-			writer := newWriter(&output, ids, allFields[:recordFieldCount])
+			writer := newWriter(&output, ids, recordFields)
 			for index := range b.N {
 				if err := writer.WriteRecord(&records[index%len(records)]); err != nil {
 					b.Fatal(err)

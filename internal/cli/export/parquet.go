@@ -7,6 +7,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"outstep/internal/rpc/projection"
 	"outstep/internal/world"
 )
 
@@ -24,7 +25,7 @@ type parquetWriter struct {
 	file     *parquet.GenericWriter[any]
 	ids      world.AgentIDs
 	idValues []parquet.Value
-	fields   []*Field
+	fields   []*projection.Field
 	records  []byte             // the encoded records of the next row group
 	pending  []*pendingRowGroup // in file order
 }
@@ -49,16 +50,16 @@ func (group orderedGroup) Fields() []parquet.Field {
 
 // NewParquetWriter writes one row for each record, with JSON values as strings.
 // ids holds the run's agent ids in id order.
-func NewParquetWriter(output io.Writer, ids []string, fields []*Field) Writer {
+func NewParquetWriter(output io.Writer, ids []string, fields []*projection.Field) Writer {
 	columns := orderedGroup{Group: parquet.Group{}}
 	// Version 1 pages with plain and dictionary encoding are the subset that every reader supports.
 	options := []parquet.WriterOption{parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1)}
 	for _, field := range fields {
 		columns.names = append(columns.names, field.Name)
 		switch {
-		case field.getInteger != nil:
+		case field.GetInteger != nil:
 			columns.Group[field.Name] = parquet.Int(64)
-		case field.getJSON != nil:
+		case field.IsJSON():
 			columns.Group[field.Name] = parquet.Encoded(parquet.String(), &parquet.Plain)
 			// Minimum and maximum statistics of JSON text are useless for filtering, and each may take 1 MiB.
 			options = append(options, parquet.SkipPageBounds(field.Name), parquet.SkipPageStatistics(field.Name))
@@ -138,12 +139,12 @@ func (writer *parquetWriter) encodeRowGroup(group *pendingRowGroup) (err error) 
 	return nil
 }
 
-func (writer *parquetWriter) getValue(field *Field, record *world.Record) parquet.Value {
+func (writer *parquetWriter) getValue(field *projection.Field, record *world.Record) parquet.Value {
 	switch {
-	case field.getInteger != nil:
-		return parquet.Int64Value(field.getInteger(record))
-	case field.getJSON != nil:
-		return parquet.ByteArrayValue(field.encodeJSON(record, writer.ids))
+	case field.GetInteger != nil:
+		return parquet.Int64Value(field.GetInteger(record))
+	case field.IsJSON():
+		return parquet.ByteArrayValue(field.EncodeJSON(record, writer.ids))
 	default:
 		return writer.idValues[record.Agent]
 	}

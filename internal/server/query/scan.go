@@ -20,8 +20,19 @@ import (
 func (cluster *Cluster) ScanRecords(
 	ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, omitted api.Omission, visit world.RecordVisitor,
 ) error {
-	request := &api.ScanRequest{Selection: api.Selection{FirstStep: firstStep, LastStep: lastStep, Omitted: omitted}}
-	expected := world.AgentStep{Step: firstStep}
+	return cluster.ScanRecordsFrom(ctx, run, world.AgentStep{Step: firstStep}, lastStep, omitted, visit)
+}
+
+// ScanRecordsFrom is ScanRecords without the records before first, which is agent 0 or the key of a visited record.
+func (cluster *Cluster) ScanRecordsFrom(
+	ctx context.Context, run *pb.Run, first world.AgentStep, lastStep world.Step, omitted api.Omission,
+	visit world.RecordVisitor,
+) error {
+	request := &api.ScanRequest{
+		Selection:  api.Selection{FirstStep: first.Step, LastStep: lastStep, Omitted: omitted},
+		ResumeStep: first.Step, ResumeAgent: first.Agent,
+	}
+	expected := first
 	err := cluster.scanShards(ctx, run, request, nil, false, func(record *world.Record, encoded []byte) error {
 		if record.AgentStep != expected {
 			return fmt.Errorf("the shards returned record %+v instead of %+v", record.AgentStep, expected)

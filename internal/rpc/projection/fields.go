@@ -1,30 +1,24 @@
-// Package export writes saved records as JSON Lines or Parquet.
-package export
+// Package projection selects the fields and the area that a reader of records asks for.
+package projection
 
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 
-// Writer encodes the resolved records of one run. It retains no record.
-type Writer interface {
-	WriteRecord(*world.Record) error
-	// Finish completes the output. It is not called after a failure, so that a
-	// truncated Parquet stream has no footer.
-	Finish() error
-}
-
 // Field is one key of a JSON line and one Parquet column. The field with
 // neither getter is the agent's id.
 type Field struct {
 	Name       string
-	getInteger func(*world.Record) int64
+	GetInteger func(*world.Record) int64
 	getJSON    func(*world.Record, world.AgentIDs) []byte // empty for null
 }
 
@@ -33,14 +27,14 @@ const recordFieldCount = 7 + len(world.OptionalKeys)
 
 var allFields = slices.Concat([]*Field{
 	{Name: "id"},
-	{Name: "step", getInteger: func(record *world.Record) int64 { return int64(record.Step) }},
-	{Name: "x", getInteger: func(record *world.Record) int64 { return int64(record.Position.X) }},
-	{Name: "y", getInteger: func(record *world.Record) int64 { return int64(record.Position.Y) }},
+	{Name: "step", GetInteger: func(record *world.Record) int64 { return int64(record.Step) }},
+	{Name: "x", GetInteger: func(record *world.Record) int64 { return int64(record.Position.X) }},
+	{Name: "y", GetInteger: func(record *world.Record) int64 { return int64(record.Position.Y) }},
 	{Name: "public", getJSON: func(record *world.Record, _ world.AgentIDs) []byte { return record.Public.Bytes }},
 	{Name: "private", getJSON: func(record *world.Record, _ world.AgentIDs) []byte { return record.Private.Bytes }},
 	{Name: "output", getJSON: func(record *world.Record, _ world.AgentIDs) []byte { return record.Output }},
 }, buildOptionalFields(), []*Field{
-	{Name: "latency_us", getInteger: func(record *world.Record) int64 { return record.Latency.Microseconds() }},
+	{Name: "latency_us", GetInteger: func(record *world.Record) int64 { return record.Latency.Microseconds() }},
 	{Name: "usage", getJSON: encodeUsage},
 })
 
@@ -53,7 +47,11 @@ func buildOptionalFields() (fields []*Field) {
 
 var jsonNull = []byte("null")
 
-func (field *Field) encodeJSON(record *world.Record, ids world.AgentIDs) []byte {
+// IsJSON reports whether the field can hold any JSON value.
+func (field *Field) IsJSON() bool { return field.getJSON != nil }
+
+// EncodeJSON returns the value of a field for which IsJSON is true.
+func (field *Field) EncodeJSON(record *world.Record, ids world.AgentIDs) []byte {
 	value := field.getJSON(record, ids)
 	if len(value) == 0 {
 		return jsonNull
@@ -107,4 +105,26 @@ func ListFieldNames() (names []string) {
 		names = append(names, field.Name)
 	}
 	return names
+}
+
+// AppendJSON appends the record as an object. fields is a result of SelectFields.
+func AppendJSON(buffer []byte, fields []*Field, record *world.Record, ids world.AgentIDs) []byte {
+	id := ids.GetID(record.Agent)
+	if &fields[0] == &allFields[0] { // No field was named, so the empty optional keys are omitted.
+		return world.AppendRecordJSON(buffer, id, record, ids)
+	}
+	separator := byte('{')
+	for _, field := range fields {
+		buffer = append(append(append(buffer, separator, '"'), field.Name...), '"', ':')
+		separator = ','
+		switch {
+		case field.GetInteger != nil:
+			buffer = strconv.AppendInt(buffer, field.GetInteger(record), 10)
+		case field.getJSON != nil:
+			buffer = append(buffer, field.EncodeJSON(record, ids)...)
+		default:
+			buffer, _ = jsontext.AppendQuote(buffer, id) // ids are valid UTF-8
+		}
+	}
+	return append(buffer, '}')
 }
