@@ -34,10 +34,15 @@ of Hiragana ids, that lowered the refusals from 881 to 25, and no appended id of
 such a file only. Chinese characters have no exemption, because `anna` also spells two of them, so `TestUTF16IDThatSpellsAUTF8IDIsAccepted`
 is expected to fail.
 
-**Remaining.** A file with ids that are not Latin can have the same bytes as a valid one. `上阳` with the appended row `Nwm` is the id `上阳上海`, and
-some Chinese ids in UTF-16 are ASCII text. `TestShortUTF8RowAfterAnUnterminatedChineseIDIsRefused` is expected to fail.
+**Replaced.** These rules never converged, because the two readings can have the same bytes: `上阳` with the appended row `Nwm` is the id `上阳上海`.
+Six patterns and the CSV header's shape gave way to one rule. Text has no control characters, so UTF-16 rows in a UTF-8 file show by their zero or low bytes, and
+a UTF-16 file must end in a code unit that has such a byte, which UTF-8 text cannot. Every line break qualifies, and so does any character below U+0900, so a
+Latin or Cyrillic file still needs no final line break. The checker went from 106 lines to 55, and now covers scenario files too.
 
-A file whose last characters spell a complete row, such as two columns that end in 上本町, is byte for byte a file with an appended row. It is refused, with
-the advice to end it with a line break. `TestUTF16TextThatSpellsACompleteUTF8RowIsAccepted` is expected to fail.
+**Cost.** A UTF-16 file that ends in, for example, a Chinese character without a line break is now refused with that advice. Refusing only if the last bytes are
+valid UTF-8 was rejected: it still refuses `上海` and `田中`, and users could not predict it.
 
-**Tests.** `TestRowsThatWereAppendedInAnotherEncodingAreRefused`, `TestUTF16TextThatAlsoSpellsAUTF8RowIsAccepted` and `TestAgentsFileInTwoEncodingsIsRefused`.
+**Not detectable.** One UTF-16 id without a line break whose bytes are all printable ASCII, appended to a UTF-8 file, leaves a valid UTF-8 file. The tools that
+append UTF-16, such as PowerShell's `>>`, end the row with a line break, which is refused.
+
+**Tests.** `internal/cli/scenario/encoding_test.go`, and `TestAgentsFileInTwoEncodingsIsRefused`.

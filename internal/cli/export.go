@@ -58,10 +58,11 @@ func newExportCommand() *cobra.Command {
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("format",
 		cobra.FixedCompletions(slices.Sorted(maps.Keys(exportFormats)), cobra.ShellCompDirectiveNoFileComp)))
 	command.PreRunE = func(command *cobra.Command, _ []string) (err error) {
-		if options.format == "" && filepath.Ext(options.outputPath) == ".parquet" {
-			options.format = "parquet"
+		if options.format == "" {
+			if options.format, err = inferExportFormat(options.outputPath); err != nil {
+				return err
+			}
 		}
-		options.format = cmp.Or(options.format, "jsonl")
 		if exportFormats[options.format] == nil {
 			return newInputError("--format must be jsonl or parquet, got %q", options.format)
 		}

@@ -2,8 +2,10 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -43,6 +45,8 @@ type agentBuilder struct {
 	id            *column
 	// isIDMapped is set if the scenario names the id column, which then overrides the keys of an object of agents.
 	isIDMapped bool
+	// rowCount counts the agents if their ids are their numbers, and is otherwise nil.
+	rowCount *int
 	// position is x and y, or empty if the positions are random.
 	position        []*column
 	public, private valueSource
@@ -63,7 +67,11 @@ func newAgentBuilder(layout fileLayout, spec *pb.RunSpec) (*agentBuilder, error)
 	for _, name := range mapping.Ignore {
 		builder.columnsByName[name] = nil
 	}
-	builder.id = builder.addColumn(mapping.getIDColumn())
+	if layout.IDs == idsFromRows {
+		builder.id, builder.rowCount = &column{}, new(0)
+	} else {
+		builder.id = builder.addColumn(mapping.getIDColumn())
+	}
 	for _, name := range layout.listPositionColumns() {
 		builder.position = append(builder.position, builder.addColumn(name))
 	}
@@ -121,7 +129,7 @@ func (builder *agentBuilder) buildAgent(members []member) (agent world.Agent, er
 	agent.Public, agent.Private = builder.public.buildValue(), builder.private.buildValue()
 	values := newAttributeValues(builder.attributes[0].value, builder.attributes[1].value, builder.attributes[2].value)
 	agent.Attributes, err = values.ApplyTo(nil, agent.ID, builder.counterNames)
-	if err != nil {
+	if err := cmp.Or(checkRoom(values.Room), err); err != nil {
 		return agent, fmt.Errorf("agent %.140q: %w", agent.ID, err)
 	}
 	err = settings.ValidateAgent(builder.rules, &agent)
@@ -168,12 +176,21 @@ func (builder *agentBuilder) explainUnknownNames(names []string, members []membe
 		names[0], formatNames(names), advice)
 }
 
+const idAdvice = "set agents.columns.id if that column has another name, or set agents.ids: row to number the agents"
+
 // buildID takes the agent's key in an object of agents, or nil.
 func (builder *agentBuilder) buildID(key jsontext.Value) (string, error) {
+	if builder.rowCount != nil {
+		if key != nil {
+			return "", errors.New("the file's keys are ids, so remove agents.ids")
+		}
+		*builder.rowCount++
+		return strconv.Itoa(*builder.rowCount), nil
+	}
 	value := builder.id.value
 	if key == nil || builder.isIDMapped {
 		if value == nil {
-			return "", fmt.Errorf("required key %q is missing; add it, or set agents.columns.id", builder.id.name)
+			return "", fmt.Errorf("required key %q is missing; add it, %s", builder.id.name, idAdvice)
 		}
 		return parseID(value)
 	}

@@ -46,7 +46,8 @@ func readAgents(path string, reader io.ReadSeeker, layout fileLayout, spec *pb.R
 		case err != nil:
 			return err
 		case linesByID[agent.ID] != 0:
-			return fmt.Errorf("duplicate id %q, first defined on line %d", agent.ID, linesByID[agent.ID])
+			return fmt.Errorf("duplicate id %q, first defined on line %d; if no column is unique, set agents.ids: row",
+				agent.ID, linesByID[agent.ID])
 		case len(agents) == world.MaxAgentCount:
 			return fmt.Errorf("more than %d agents", world.MaxAgentCount)
 		}

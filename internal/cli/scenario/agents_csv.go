@@ -44,7 +44,6 @@ var bareReturnPattern = regexp.MustCompile(`^[^\r\n]*\r[^\r\n]`)
 // scanCSVAgents reads a header and then one agent from each row. It skips rows whose cells are all blank.
 func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter rune, visit agentVisitor) error {
 	lines, scanner := newLineReader(reader), csvScanner{layout: layout, delimiter: delimiter}
-	lines.encoding.delimiter = string(delimiter)
 	rows := csv.NewReader(&cellLimitReader{source: lines, delimiter: byte(delimiter)})
 	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = delimiter, -1, true
 	for {
@@ -71,11 +70,15 @@ func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter r
 		if err := scanner.readRow(line, cells, visit); err != nil {
 			return locateError(path, line, err)
 		}
-		lines.encoding.delimiterCount, lines.encoding.hasOneColumn = len(scanner.names)-1, len(scanner.names) == 1
 	}
 }
 
 func (scanner *csvScanner) readRow(line int, cells []string, visit agentVisitor) (err error) {
+	for _, cell := range cells {
+		if err := checkControlCharacters(cell); err != nil {
+			return err
+		}
+	}
 	switch {
 	case !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }):
 		return nil
@@ -91,7 +94,8 @@ func (scanner *csvScanner) readRow(line int, cells []string, visit agentVisitor)
 		return err
 	}
 	scanner.totalsLine = 0
-	id := cells[slices.Index(scanner.names, scanner.layout.Columns.getIDColumn())]
+	// Without a column of ids, such a label is in the first column.
+	id := cells[max(0, slices.Index(scanner.names, scanner.layout.Columns.getIDColumn()))]
 	if scanner.members != nil && totalsLabelPattern.MatchString(id) {
 		scanner.totalsLine = line
 	}
@@ -142,7 +146,7 @@ func (scanner *csvScanner) readHeader(cells []string) error {
 		scanner.isPadded = append(scanner.isPadded, !isID && strings.HasPrefix(cell, " "))
 	}
 	idColumn := scanner.layout.Columns.getIDColumn()
-	if slices.Contains(scanner.names, idColumn) {
+	if slices.Contains(scanner.names, idColumn) || scanner.layout.IDs == idsFromRows {
 		return nil
 	}
 	if index := strings.IndexAny(cells[0], ",;\t|"); index >= 0 && len(cells) == 1 {
@@ -150,7 +154,7 @@ func (scanner *csvScanner) readHeader(cells []string) error {
 			"not the header, or else set agents.delimiter: %q", cells[0], cells[0][index:index+1])
 	}
 	return fmt.Errorf("the first row must name the columns, but %s lacks %.64q; remove any row above the header, "+
-		"or set agents.columns.id if that column has another name", formatNames(scanner.names), idColumn)
+		"or %s", formatNames(scanner.names), idColumn, idAdvice)
 }
 
 // selectEncoder never infers a type from a cell, which would turn the name "null" or the code "1e5" into another value.
@@ -160,8 +164,6 @@ func (layout fileLayout) selectEncoder(name string) cellEncoder {
 		return appendNumberCell
 	case slices.Contains(columns.JSON, name), columns.isWholeValue(name), layout.isAttribute(name) && name != "room":
 		return appendJSONCell
-	case layout.isAttribute(name):
-		return appendRoomCell
 	default:
 		return jsontext.AppendQuote[string]
 	}
@@ -180,15 +182,6 @@ func appendNumberCell(buffer []byte, cell string) ([]byte, error) {
 	}
 	if value := jsontext.Value(cell); value.Kind() == '0' && value.IsValid() {
 		return append(buffer, cell...), nil
-	}
-	return jsontext.AppendQuote(buffer, cell)
-}
-
-// appendRoomCell refuses surrounding whitespace, which would separate agents without any visible difference.
-func appendRoomCell(buffer []byte, cell string) ([]byte, error) {
-	if strings.TrimSpace(cell) != cell {
-		return nil, fmt.Errorf("%.64q begins or ends with whitespace, which would make it another room; remove the "+
-			"whitespace, or list room in agents.columns.json and write each room as a JSON string", cell)
 	}
 	return jsontext.AppendQuote(buffer, cell)
 }

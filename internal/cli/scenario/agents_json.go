@@ -159,6 +159,7 @@ var syntaxHints = []struct {
 	{regexp.MustCompile(`^(NaN|-?Infinity)\b`), "JSON has no NaN or Infinity, so write null or a finite number"},
 	{regexp.MustCompile(`^('|(None|True|False)\b)`), "this is Python syntax, so write the file with json.dumps"},
 	{regexp.MustCompile(`^(#|//|/\*)`), "remove the comment"},
+	{regexp.MustCompile(`^.?\x00`), "if this text is UTF-16, save the whole file as UTF-8"},
 	{regexp.MustCompile(`^,`), "remove the comma, which may only separate the members of an array or object"},
 	{regexp.MustCompile(`^` + nonASCIISpace), "replace it with an ordinary space"},
 	// The signatures of gzip, Parquet, and ZIP, which includes Excel's files.

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ var (
 	// labelKeys take arbitrary text, as do promptKeys and jsonValueKeys. No other value can contain " #".
 	labelKeys         = []string{"agents.file", "from.edits", "model.version"}
 	promptKeys        = []string{"model.openai.prompt", "model.openai.system_prompt"}
+	nonFinitePattern  = regexp.MustCompile(`^[-+]?(NaN|nan|Infinity|inf)$`)
 	numberSignPattern = regexp.MustCompile(`^#\d`)
 	hashWordPattern   = regexp.MustCompile(`^#[\pL\d]`)
 	// leadingCommentPattern matches a line in which a comment, group 2, directly follows a key, group 1, or a '-'.
@@ -47,6 +49,10 @@ func (checker ambiguityChecker) checkValue(key string, keyNode, node *yaml.Node)
 		return checker.newError(node.Line, key,
 			"YAML reads %.64q as %s, not as a part of the value; put the value in quotes", text, role)
 	}
+	if checker.isForeignLiteral(key, node) {
+		return checker.newError(node.Line, key,
+			"%.64s is not valid JSON; write null or a finite number, or put it in quotes if it is text", node.Value)
+	}
 	if node.Kind == yaml.MappingNode {
 		return checker.checkMapping(key, node)
 	}
@@ -56,6 +62,14 @@ func (checker ambiguityChecker) checkValue(key string, keyNode, node *yaml.Node)
 		}
 	}
 	return nil
+}
+
+// isForeignLiteral reports whether YAML reads as text what a serializer may have written for another type, such as NaN
+// or None. In a JSON file, that is any unquoted word.
+func (checker ambiguityChecker) isForeignLiteral(key string, node *yaml.Node) bool {
+	isJSONFile := !checker.isOverride && strings.EqualFold(filepath.Ext(checker.name), ".json")
+	return node.Kind == yaml.ScalarNode && node.Style == 0 && node.Tag == "!!str" &&
+		(isJSONFile || isInJSONValue(key) && nonFinitePattern.MatchString(node.Value))
 }
 
 func (checker ambiguityChecker) checkMapping(key string, mapping *yaml.Node) error {

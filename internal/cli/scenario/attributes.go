@@ -1,8 +1,10 @@
 package scenario
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"unicode"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -38,6 +40,22 @@ func newAttributeValues(room, follows, counters jsontext.Value) model.AttributeV
 	}
 	values.Follows, _ = json.Marshal(ids) // parseID returns valid UTF-8
 	return values
+}
+
+// checkRoom refuses surrounding whitespace, which would separate agents without any visible difference. No serializer
+// escapes a space, so one that is escaped is intended.
+func checkRoom(room jsontext.Value) error {
+	if room.Kind() != '"' {
+		return nil
+	}
+	name, _ := jsontext.AppendUnquote(nil, bytes.ReplaceAll(room, []byte(`\u0020`), []byte(`\u005f`)))
+	isInvisible := func(character rune) bool { return unicode.IsSpace(character) || character == '\u200b' }
+	if len(bytes.TrimFunc(name, isInvisible)) == len(name) {
+		return nil
+	}
+	name, _ = jsontext.AppendUnquote(nil, room)
+	return fmt.Errorf(`room %.64q begins or ends with whitespace, which would make it another room; remove the `+
+		`whitespace, or write an intended space as \u0020 in a JSON string`, name)
 }
 
 // checkFollows returns an error unless every id that agent follows exists.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/world"
@@ -56,9 +58,9 @@ func TestSpaceAroundAnAttributeCellIsIgnoredOrRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected.Agents, loaded.Agents)
 	for row, cause := range map[string]string{
-		"ada, inn,,":               `column "room": " inn" begins or ends with whitespace`,
-		"ada,inn\u00a0,,":          `column "room": "inn\u00a0" begins or ends with whitespace`,
-		"ada, ,,":                  `column "room": " " begins or ends with whitespace`,
+		"ada, inn,,":               `column "room": the header and this cell have a space`,
+		"ada,inn\u00a0,,":          `room "inn\u00a0" begins or ends with whitespace`,
+		"ada, ,,":                  `column "room": the header and this cell have a space`,
 		`ada,inn, "[""7""]",`:      "no space outside them",
 		`ada,inn,,"{""sick"":1}" `: "no space outside them",
 	} {
@@ -66,9 +68,26 @@ func TestSpaceAroundAnAttributeCellIsIgnoredOrRefused(t *testing.T) {
 		require.ErrorContains(t, err, "a.csv:3: ", row)
 		require.ErrorContains(t, err, cause, row)
 	}
-	loaded, err = loadWithKeys(t, "", "a.csv", "id,room\nada,"+`""" inn"""`, "json: [room]")
+	loaded, err = loadWithKeys(t, "", "a.csv", "id,room\nada,"+`"""\u0020inn"""`, "json: [room]")
 	require.NoError(t, err)
 	require.Equal(t, " inn", loaded.Agents[0].Attributes.Room)
+}
+
+func TestARoomWithSurroundingWhitespaceIsRefusedInEveryFormat(t *testing.T) {
+	const cause = "begins or ends with whitespace"
+	for _, room := range []string{`"inn "`, `" inn"`, `" "`, `"inn\n"`, `"inn\u00a0"`, `"\u200binn"`, `"\\u0020 "`} {
+		var text string
+		require.NoError(t, json.Unmarshal([]byte(room), &text))
+		for name, content := range map[string]string{
+			"a.jsonl": `{"id":"ada","room":` + room + "}", "a.json": `{"ada":{"room":` + room + "}}",
+			"a.csv": "id,room\nada,\"" + text + `"`,
+		} {
+			_, err := loadWithKeys(t, "", name, content, "")
+			require.ErrorContains(t, err, cause, content)
+		}
+		err := new(edit).setAttributes(map[string]jsontext.Value{"room": jsontext.Value(room)}, nil)
+		require.ErrorContains(t, err, cause, room)
+	}
 }
 
 func TestMappedColumnsSetNoAttributes(t *testing.T) {

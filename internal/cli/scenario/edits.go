@@ -156,7 +156,7 @@ func (entry *edit) setAttributes(values map[string]jsontext.Value, counterNames 
 	given := newAttributeValues(values["room"], values["follows"], values["counters"])
 	entry.hasRoom, entry.hasFollows, entry.hasCounters = given.Room != nil, given.Follows != nil, given.Counters != nil
 	entry.Attributes, err = given.ApplyTo(nil, entry.ID, counterNames)
-	if err != nil {
+	if err := cmp.Or(checkRoom(given.Room), err); err != nil {
 		return fmt.Errorf("agent %.140q: %w", entry.ID, err)
 	}
 	return nil

@@ -37,23 +37,27 @@ func TestRowsThatWereAppendedInAnotherEncodingAreRefused(t *testing.T) {
 			encodeText("\ufeffid,city\nada,ગુજરાત") + "\r\nbo,Zürich",
 			"id,job\nada,baker\n" + encodeText("bo,smith"),
 		} {
-			assert.ErrorIs(t, scanCSVText(text), errMixedEncodings, "%.64q", text)
+			assert.ErrorContains(t, scanCSVText(text), "as UTF-8", "%.64q", text)
 		}
-		for _, text := range []string{"id,city\nada,上海", "id,city\nada,线上本\n", "id,job\r\nada,baker\r\n"} {
+		for _, text := range []string{"id,job\nada,baker", "id,city\nada,线上本\n", "id,job\r\nada,baker\r\n"} {
 			assert.NoError(t, scanCSVText(encodeText("\ufeff"+text)), text)
 		}
 	}
 }
 
-func TestUTF16TextThatAlsoSpellsAUTF8RowIsAccepted(t *testing.T) {
+// The last characters of each file are also bytes of UTF-8 text.
+func TestUTF16TextIsAcceptedInAnyScriptOnceItEndsInALineBreak(t *testing.T) {
 	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
 		for _, text := range []string{
 			"id,name\nada,井上三郎", "id,name\nada,山上", "id,mood\nada,fine 😊", "id,x,city\nada,1,上本町", "id\n😊",
 			"id,name\nada,ਗੁਰਪ੍ਰੀਤ", "id,city\nada,ગુજરાત", "id\n上阳上海", "id,x,city\nada,1,上阳上本町",
+			"id,city\nada,上海", "id,city\nada,上本町", "id\nada\n田中", "id\r\nゆき\r\nあおい", "id\nさくら",
 		} {
-			encoded, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(text)
+			encoded, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(text + "\n")
 			require.NoError(t, err)
 			assert.NoError(t, scanCSVText(encoded), text)
+			assert.ErrorIs(t, scanCSVText(encoded[:len(encoded)-2]), errUnterminatedUTF16, text)
+			assert.NoError(t, scanCSVText(text), text)
 		}
 	}
 }
@@ -70,14 +74,21 @@ func TestFileOfOneColumnIsRefusedOnlyInTwoEncodings(t *testing.T) {
 			encodeText("\ufeffid\nあい\n") + "anna", encodeText("\ufeffid\nあい") + "\nclara",
 			encodeText("\ufeffid\nada\n") + "r0c0", encodeText("\ufeffid\nada\n") + "0r0c",
 			encodeText("\ufeffid\n上阳") + "\nclara", "id\nada\n" + encodeText("bob"),
-			"id\nada\n" + encodeText("Иван"),
+			"id\nada\n" + encodeText("Иван"), "id\nada\n" + encodeText("田中\r\n"), encodeText("id\nada\n"),
+			encodeText("\ufeffid\n上阳") + "\nNwm", encodeText("\ufeffid\nゆき\nあい") + "r0c0",
 		} {
-			assert.ErrorIs(t, scanCSVText(text), errMixedEncodings, "%q", text)
+			assert.ErrorContains(t, scanCSVText(text), "as UTF-8", "%q", text)
 		}
-		assert.NoError(t, scanCSVText(encodeText("\ufeffid\r\nゆき\r\nあおい")))
-		for _, lastRow := range []string{"bob", "zoë", "Иван", "Ελένη", "محمد", "Miloš", "さくら", "김민준", "山上\n"} {
+		for _, lastRow := range []string{"bob", "zoë", "Иван", "Ελένη", "محمد", "Miloš", "山上\n"} {
 			assert.NoError(t, scanCSVText(encodeText("\ufeffid\nada\n"+lastRow)), lastRow)
 			assert.NoError(t, scanCSVText("id\nada\n"+lastRow), lastRow)
 		}
 	}
+}
+
+func TestAScenarioWithAnAppendedUTF8LineIsRefused(t *testing.T) {
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("params: {}\n# note")
+	require.NoError(t, err)
+	_, err = Parse("town.yaml", []byte(encoded+"\nmax_skew: 10\n"))
+	require.ErrorIs(t, err, errUnterminatedUTF16)
 }

@@ -13,6 +13,7 @@ import (
 
 const (
 	positionsFromFile, positionsRandom = "file", "random"
+	idsFromFile, idsFromRows           = "file", "row"
 	// maxColumnCount bounds each list of a columnMapping, and so the work for one agent.
 	maxColumnCount = 1000
 )
@@ -22,6 +23,7 @@ var delimitersByExtension = map[string]string{".csv": ",", ".tsv": "\t"}
 // fileLayout holds the keys under agents that say how to read agents.file. Its zero value is the default.
 type fileLayout struct {
 	Columns   columnMapping `json:"columns"`
+	IDs       string        `json:"ids"`
 	Positions string        `json:"positions"`
 	Delimiter string        `json:"delimiter"`
 }
@@ -59,6 +61,10 @@ func (layout fileLayout) scanAgents(path string, reader io.Reader, visit agentVi
 func (layout fileLayout) validateKeys() error {
 	columns := layout.Columns
 	switch {
+	case !slices.Contains([]string{"", idsFromFile, idsFromRows}, layout.IDs):
+		return settings.NewKeyError("agents.ids", "must be file or row, got %.64q", layout.IDs)
+	case layout.IDs == idsFromRows && columns.ID != nil:
+		return settings.NewKeyError("agents.ids", "row cannot be combined with agents.columns.id")
 	case !slices.Contains([]string{"", positionsFromFile, positionsRandom}, layout.Positions):
 		return settings.NewKeyError("agents.positions", "must be file or random, got %.64q", layout.Positions)
 	case layout.Positions == positionsRandom && columns.X+columns.Y != "":
@@ -75,7 +81,11 @@ func (layout fileLayout) validateKeys() error {
 			return settings.NewKeyError("agents.columns.json", "also list %.64q in public or private", name)
 		}
 	}
-	for _, name := range slices.Concat(stateColumns, layout.listPositionColumns(), []string{columns.getIDColumn()}) {
+	usedColumns := slices.Concat(stateColumns, layout.listPositionColumns())
+	if layout.IDs != idsFromRows {
+		usedColumns = append(usedColumns, columns.getIDColumn())
+	}
+	for _, name := range usedColumns {
 		if slices.Contains(columns.Ignore, name) {
 			return settings.NewKeyError("agents.columns.ignore", "column %.64q is in use; remove it here", name)
 		}

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // maxAgentBytes allows for whitespace within values of the largest size.
@@ -20,8 +17,7 @@ var (
 
 // lineReader converts a parser's offsets to line numbers, and bounds the text that the parser buffers for one agent.
 type lineReader struct {
-	source   io.Reader
-	encoding *encodingChecker
+	source io.Reader
 	// pending is the text that was read from offset on. Its first byte is on line.
 	pending bytes.Buffer
 	offset  int64
@@ -29,9 +25,7 @@ type lineReader struct {
 }
 
 func newLineReader(source io.Reader) *lineReader {
-	encoding := &encodingChecker{source: source}
-	decoded := transform.NewReader(encoding, unicode.BOMOverride(transform.Nop))
-	return &lineReader{source: decoded, encoding: encoding, line: 1}
+	return &lineReader{source: newTextReader(source), line: 1}
 }
 
 // Read is called only once the parser has consumed its buffer, so all of pending belongs to the current agent.

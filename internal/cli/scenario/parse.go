@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -11,8 +12,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"go.yaml.in/yaml/v4"
 	"go.yaml.in/yaml/v4/plugin/loaderlimits"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // YAML has two features with which a short text describes a large document:
@@ -54,7 +53,7 @@ func parseFile(path string, content []byte) (*source, error) {
 	if len(content) > maxScenarioBytes {
 		return nil, fmt.Errorf("%s: scenario file exceeds %d bytes", path, maxScenarioBytes)
 	}
-	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	content, err := io.ReadAll(newTextReader(bytes.NewReader(content)))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
