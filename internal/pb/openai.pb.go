@@ -25,7 +25,7 @@ const (
 // Every field can change answers.
 type OpenAI struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The model's name on the server.
+	// The text/template of the model's name on the server.
 	Model string `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
 	// The text/template of the user message.
 	Prompt string `protobuf:"bytes,2,opt,name=prompt,proto3" json:"prompt,omitempty"`
@@ -56,7 +56,15 @@ type OpenAI struct {
 	// Whether each request has a prompt_cache_key that identifies its agent. It cannot change an answer.
 	PromptCacheKey bool `protobuf:"varint,15,opt,name=prompt_cache_key,json=promptCacheKey,proto3" json:"prompt_cache_key,omitempty"`
 	// The most messages that one reply may send.
-	MaxMessages   int32 `protobuf:"varint,16,opt,name=max_messages,json=maxMessages,proto3" json:"max_messages,omitempty"`
+	MaxMessages int32 `protobuf:"varint,16,opt,name=max_messages,json=maxMessages,proto3" json:"max_messages,omitempty"`
+	// Further names with which a URL may answer a requested model.
+	ServedModels []string `protobuf:"bytes,17,rep,name=served_models,json=servedModels,proto3" json:"served_models,omitempty"`
+	// The most tokens of prompt and reply together that the servers keep. 0 means that probes measure it.
+	ContextTokens int32 `protobuf:"varint,18,opt,name=context_tokens,json=contextTokens,proto3" json:"context_tokens,omitempty"`
+	// Whether the reply is requested as server-sent events.
+	Stream bool `protobuf:"varint,19,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Whether text may surround the only JSON object of a reply.
+	AllowProse    bool `protobuf:"varint,20,opt,name=allow_prose,json=allowProse,proto3" json:"allow_prose,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,12 +211,40 @@ func (x *OpenAI) GetMaxMessages() int32 {
 	return 0
 }
 
+func (x *OpenAI) GetServedModels() []string {
+	if x != nil {
+		return x.ServedModels
+	}
+	return nil
+}
+
+func (x *OpenAI) GetContextTokens() int32 {
+	if x != nil {
+		return x.ContextTokens
+	}
+	return 0
+}
+
+func (x *OpenAI) GetStream() bool {
+	if x != nil {
+		return x.Stream
+	}
+	return false
+}
+
+func (x *OpenAI) GetAllowProse() bool {
+	if x != nil {
+		return x.AllowProse
+	}
+	return false
+}
+
 var File_outstep_v1_openai_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_openai_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/openai.proto\x12\n" +
-	"outstep.v1\"\xcf\x04\n" +
+	"outstep.v1\"\xd4\x05\n" +
 	"\x06OpenAI\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x16\n" +
 	"\x06prompt\x18\x02 \x01(\tR\x06prompt\x12#\n" +
@@ -230,7 +266,12 @@ const file_outstep_v1_openai_proto_rawDesc = "" +
 	"\x0emax_idle_steps\x18\r \x01(\x05R\fmaxIdleSteps\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x05R\brevision\x12(\n" +
 	"\x10prompt_cache_key\x18\x0f \x01(\bR\x0epromptCacheKey\x12!\n" +
-	"\fmax_messages\x18\x10 \x01(\x05R\vmaxMessagesB\x0e\n" +
+	"\fmax_messages\x18\x10 \x01(\x05R\vmaxMessages\x12#\n" +
+	"\rserved_models\x18\x11 \x03(\tR\fservedModels\x12%\n" +
+	"\x0econtext_tokens\x18\x12 \x01(\x05R\rcontextTokens\x12\x16\n" +
+	"\x06stream\x18\x13 \x01(\bR\x06stream\x12\x1f\n" +
+	"\vallow_prose\x18\x14 \x01(\bR\n" +
+	"allowProseB\x0e\n" +
 	"\f_temperatureB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (

@@ -54,7 +54,8 @@ func (options *OpenAI) CopyAnswerSettings() *OpenAI {
 		return nil
 	}
 	copied := proto.CloneOf(options)
-	copied.PromptCacheKey = false
+	copied.PromptCacheKey, copied.Stream, copied.AllowProse = false, false, false
+	copied.ServedModels, copied.ContextTokens = nil, 0
 	return copied
 }
 

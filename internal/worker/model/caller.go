@@ -75,6 +75,9 @@ type Result struct {
 	EncodedSend       world.SentMessages
 	// PrivateOutline describes Private, or is zero.
 	PrivateOutline outline.Outline
+	// With kind openai, RequestedModel is the rendered model.openai.model, and ServedModel is the name in the
+	// response, which may be empty.
+	RequestedModel, ServedModel string
 	// InputDigest is world.ComputeDigest of the request body.
 	InputDigest uint64
 	Latency     time.Duration

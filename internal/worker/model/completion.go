@@ -74,7 +74,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		}
 		return Result{}, failure
 	}
-	result.Usage = usage
+	result.Usage, result.RequestedModel, result.ServedModel = usage, pending.RequestedModel, pending.ServedModel
 	return result, nil
 }
 

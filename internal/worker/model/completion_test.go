@@ -57,7 +57,8 @@ func TestCompletion_RequestAndRecord(t *testing.T) {
 	require.Equal(t, `{"destination":{"x":200,"y":900},"memories":[{"step":8,"text":"met bo"}],"goal":"market"}`,
 		string(result.Private))
 	require.Equal(t, fmt.Sprintf(`{"content":%q,"finish_reason":"stop",`, content)+
-		`"usage":{"prompt_tokens":100,"completion_tokens":20,"total_tokens":120}}`, string(result.Output))
+		`"usage":{"prompt_tokens":100,"completion_tokens":20,"total_tokens":120},"model":"mock"}`,
+		string(result.Output))
 	require.Contains(t, result.Usage, world.Usage{Name: "tokens", Amount: 120})
 	require.Equal(t, world.ComputeDigest(world.AppendRequest(nil, attempt.Request)), result.InputDigest)
 

@@ -22,9 +22,10 @@ import (
 
 // Inclusive limits of the settings.
 const (
-	maxTemplateBytes = 64 << 10
-	maxMemoryCount   = 500
-	maxTemperature   = 2
+	maxTemplateBytes  = 64 << 10
+	maxModelNameBytes = 1 << 10
+	maxMemoryCount    = 500
+	maxTemperature    = 2
 )
 
 var (
@@ -41,6 +42,8 @@ type Adapter struct {
 	replyFormat
 	settings             *pb.OpenAI
 	prompt, systemPrompt *template.Template
+	// model is nil if the name is constant, and so one of fixedFields.
+	model *template.Template
 	// fixedFields is the JSON object of the request fields that are equal in every step.
 	fixedFields jsontext.Value
 	spec        *pb.RunSpec
@@ -52,20 +55,28 @@ func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 	options := spec.GetModel().GetOpenai()
 	prompt, promptError := parseTemplate("prompt", options.GetPrompt(), options.GetRevision())
 	systemPrompt, systemPromptError := parseTemplate("system_prompt", options.GetSystemPrompt(), options.GetRevision())
+	var model *template.Template
+	var modelError error
+	if hasModelTemplate(options) {
+		model, modelError = parseTemplate("model", options.GetModel(), options.GetRevision())
+	}
 	format := replyFormat{
 		rules: spec.GetRules(), maxIdleSteps: world.Step(options.GetMaxIdleSteps()),
 		maxMessageCount: int(options.GetMaxMessages()), revision: options.GetRevision(),
 	}
 	fixedFields, fieldError := buildFixedFields(options, format)
 	budgetError := validateBudget(spec.GetModel().GetBudget())
-	if err := cmp.Or(validateSettings(options), promptError, systemPromptError, fieldError, budgetError); err != nil {
+	err := cmp.Or(validateSettings(options), modelError, promptError, systemPromptError, fieldError, budgetError)
+	if err != nil {
 		return nil, err
 	}
 	if format.maxMessageCount > 0 && spec.GetLookahead() == 0 {
 		return nil, newSettingError("max_messages", "needs lookahead")
 	}
-	return &Adapter{format, options, prompt, systemPrompt, fixedFields, spec}, nil
+	return &Adapter{format, options, prompt, systemPrompt, model, fixedFields, spec}, nil
 }
+
+func hasModelTemplate(options *pb.OpenAI) bool { return strings.Contains(options.GetModel(), "{{") }
 
 func newSettingError(key, format string, arguments ...any) error {
 	return settings.NewKeyError("model.openai."+key, format, arguments...)
@@ -181,7 +192,7 @@ func (adapter *Adapter) renderSample(request *world.Request, state *agentState) 
 	const maxDoublingCount = 6
 	request, state = new(*request), new(*state)
 	for range maxDoublingCount + 1 {
-		_, _, err := adapter.renderMessages(request, state)
+		_, err := adapter.renderTemplates(request, state)
 		if err == nil || !strings.Contains(err.Error(), "out of range") { // Package template has no error values.
 			return err
 		}

@@ -36,6 +36,7 @@ type output struct {
 	Reasoning    string      `json:"reasoning,omitempty"`
 	FinishReason string      `json:"finish_reason"`
 	Usage        tokenCounts `json:"usage"`
+	Model        string      `json:"model,omitempty"`
 }
 
 // envelope holds the members of a response body undecoded, so that a malformed one does not hide the usage.
@@ -43,6 +44,7 @@ type envelope struct {
 	Choices jsontext.Value `json:"choices"`
 	Usage   jsontext.Value `json:"usage"`
 	Timings jsontext.Value `json:"timings"`
+	Model   any            `json:"model"`
 }
 
 type choice struct {
@@ -71,6 +73,8 @@ func (pending *PendingStep) BuildResponse(body []byte, history *PromptHistory) (
 	var fields envelope
 	syntaxError := json.Unmarshal(body, &fields, jsonOptions)
 	tokens := parseUsage(fields.Usage, fields.Timings)
+	servedModel, _ := fields.Model.(string)
+	pending.ServedModel = strings.ToValidUTF8(servedModel[:min(len(servedModel), maxModelNameBytes)], "")
 	var choices []choice
 	if syntaxError == nil && fields.Choices != nil {
 		syntaxError = json.Unmarshal(fields.Choices, &choices, jsonOptions)
@@ -105,7 +109,8 @@ func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts, hist
 	}
 	reasoningContent, _ := choice.Message.ReasoningContent.(string)
 	separateReasoning, _ := choice.Message.Reasoning.(string)
-	saved := output{content, cmp.Or(reasoningContent, separateReasoning, reasoning), choice.FinishReason, tokens}
+	reasoning = cmp.Or(reasoningContent, separateReasoning, reasoning)
+	saved := output{content, reasoning, choice.FinishReason, tokens, pending.ServedModel}
 	if err := cmp.Or(pending.checkPromptLength(tokens, history), pending.checkReplyLength(&saved)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrServerSettings, err)
 	}

@@ -56,8 +56,8 @@ func TestPromptQuotesAMessageLikeSpeech(t *testing.T) {
 	}
 	state, err := parseAgentState(&request.Agent, testRules)
 	require.NoError(t, err)
-	_, prompt, err := adapter.renderMessages(request, state)
+	texts, err := adapter.renderTemplates(request, state)
 	require.NoError(t, err)
-	message, speech, _ := strings.Cut(prompt, "|")
+	message, speech, _ := strings.Cut(texts.user, "|")
 	require.Equal(t, speech, message)
 }

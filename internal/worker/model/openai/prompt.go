@@ -81,9 +81,10 @@ func (adapter *Adapter) newPromptNeighbor(agent *world.Agent) promptNeighbor {
 	return promptNeighbor{ID: freeText(agent.ID), X: agent.Position.X, Y: agent.Position.Y, Says: says, Public: public}
 }
 
-func (adapter *Adapter) renderMessages(
-	request *world.Request, state *agentState,
-) (systemMessage, userMessage string, err error) {
+// renderedTexts holds the results of the templates for one step.
+type renderedTexts struct{ model, system, user string }
+
+func (adapter *Adapter) renderTemplates(request *world.Request, state *agentState) (renderedTexts, error) {
 	rules := adapter.rules
 	data := &promptData{
 		Step:   request.Step,
@@ -101,10 +102,10 @@ func (adapter *Adapter) renderMessages(
 	adapter.addEffects(data, request)
 	var system, user messageBuffer
 	if err := adapter.systemPrompt.Execute(&system, data); err != nil {
-		return "", "", err
+		return renderedTexts{}, err
 	}
 	if err := adapter.prompt.Execute(&user, data); err != nil {
-		return "", "", err
+		return renderedTexts{}, err
 	}
 	instructions := fmt.Sprintf(replyInstructions, rules.Width-1, rules.Height-1, rules.MaxSpeed)
 	if adapter.allowsIdleSteps() {
@@ -113,8 +114,28 @@ func (adapter *Adapter) renderMessages(
 	if adapter.maxMessageCount > 0 {
 		instructions += fmt.Sprintf(sendInstructions, adapter.maxMessageCount, rules.Lookahead)
 	}
-	systemMessage = strings.TrimSpace(strings.TrimSpace(system.text.String()) + "\n\n" + instructions)
-	return systemMessage, strings.TrimSpace(user.text.String()), nil
+	model, err := adapter.renderModel(data)
+	return renderedTexts{
+		model:  model,
+		system: strings.TrimSpace(strings.TrimSpace(system.text.String()) + "\n\n" + instructions),
+		user:   strings.TrimSpace(user.text.String()),
+	}, err
+}
+
+func (adapter *Adapter) renderModel(data *promptData) (string, error) {
+	if adapter.model == nil {
+		return adapter.settings.GetModel(), nil
+	}
+	var buffer messageBuffer
+	if err := adapter.model.Execute(&buffer, data); err != nil {
+		return "", err
+	}
+	name := strings.TrimSpace(buffer.text.String())
+	if name == "" || len(name) > maxModelNameBytes {
+		return "", fmt.Errorf("model.openai.model gives a name of %d bytes; expected 1 to %d",
+			len(name), maxModelNameBytes)
+	}
+	return name, nil
 }
 
 // messageBuffer is an io.Writer that accepts at most maxMessageBytes in at most maxWriteCount writes.

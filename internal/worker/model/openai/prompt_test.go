@@ -17,8 +17,8 @@ func renderPrompt(t *testing.T, text string) (string, error) {
 	state := &agentState{private: privateState{Destination: &point{1, 2}, Memories: []memory{{3, "met bo"}}}}
 	request := &world.Request{Step: 10, Agent: world.Agent{ID: "Ada", Private: []byte(private)}}
 	request.Neighbors = []world.Agent{{ID: "9", Public: []byte(`{"says":"no"}`)}}
-	_, prompt, err := adapter.renderMessages(request, state)
-	return prompt, err
+	texts, err := adapter.renderTemplates(request, state)
+	return texts.user, err
 }
 
 func TestTemplate_TreatsValuesAsJSON(t *testing.T) {

@@ -62,6 +62,12 @@ func getSystemRole(options *pb.OpenAI) string { return cmp.Or(options.GetSystemR
 
 func buildFixedFields(options *pb.OpenAI, format replyFormat) (jsontext.Value, error) {
 	fields := map[string]any{"model": options.GetModel(), options.ResolveMaxTokensField(): options.GetMaxTokens()}
+	if hasModelTemplate(options) {
+		if slices.Contains(options.GetOmitFields(), "model") {
+			return nil, newSettingError("omit_fields", "cannot omit model, because model.openai.model is a template")
+		}
+		delete(fields, "model")
+	}
 	if options != nil && options.Temperature != nil {
 		fields["temperature"] = options.GetTemperature()
 	}
@@ -98,6 +104,7 @@ type message struct {
 }
 
 type completionRequest struct {
+	Model          string         `json:"model,omitzero"`
 	Messages       []message      `json:"messages"`
 	Seed           *uint64        `json:"seed,omitzero"`
 	PromptCacheKey string         `json:"prompt_cache_key,omitzero"`
@@ -106,6 +113,9 @@ type completionRequest struct {
 
 // PendingStep holds what is needed to interpret a completion. It refers to no neighbor and no prompt.
 type PendingStep struct {
+	// RequestedModel is the rendered name. BuildResponse sets ServedModel to the one in the response, if any.
+	RequestedModel, ServedModel string
+
 	adapter      *Adapter
 	agentID      string
 	step         world.Step
@@ -128,10 +138,11 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 		request = new(*request)
 		request.Agent.Private = adapter.ClearReachedDestination(&request.Agent)
 	}
-	systemText, userText, err := adapter.renderMessages(request, state)
+	texts, err := adapter.renderTemplates(request, state)
 	if err != nil {
 		return nil, nil, err
 	}
+	systemText, userText := texts.system, texts.user
 	probe := parseProbeError(previousError)
 	rejectedCount, cause := parseReplyError(probe.previousError)
 	if rejectedCount > 0 {
@@ -139,6 +150,9 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	}
 	userText += probe.getPadding()
 	fields := completionRequest{FixedFields: adapter.fixedFields}
+	if adapter.model != nil {
+		fields.Model = texts.model
+	}
 	if role := getSystemRole(adapter.settings); role == "user" {
 		// Chat templates without a system role also demand that the roles alternate.
 		fields.Messages = []message{{role, systemText + "\n\n" + userText}}
@@ -155,5 +169,8 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	if adapter.revision >= 2 {
 		promptBounds.byteCount = int64(len(systemText) + len(userText))
 	}
-	return body, &PendingStep{adapter, request.Agent.ID, request.Step, state, promptBounds, rejectedCount, probe}, err
+	return body, &PendingStep{
+		RequestedModel: texts.model, adapter: adapter, agentID: request.Agent.ID, step: request.Step, state: state,
+		promptBounds: promptBounds, rejectedCount: rejectedCount, probe: probe,
+	}, err
 }

@@ -64,9 +64,9 @@ func TestRevision1_KeepsItsTemplateRulesAndWalks(t *testing.T) {
 	spec.Model.Openai.Revision = 1
 	adapter, err := NewAdapter(spec)
 	require.NoError(t, err)
-	_, prompt, err := adapter.renderMessages(&world.Request{}, &agentState{})
+	texts, err := adapter.renderTemplates(&world.Request{}, &agentState{})
 	require.NoError(t, err)
-	require.Equal(t, "false false %!d(string=a)%", prompt)
+	require.Equal(t, "false false %!d(string=a)%", texts.user)
 	adapter.rules.MaxSpeed = 2
 	require.Equal(t, world.Position{X: 1}, adapter.computeMove(world.Position{}, point{90, 1}))
 }

@@ -18,9 +18,9 @@ func TestRevision0_TreatsEveryStringAsText(t *testing.T) {
 	adapter, err := NewAdapter(spec)
 	require.NoError(t, err)
 	agent := world.Agent{Private: []byte(`{"no":"FALSE","zero":"0.0","nine":"9"}`)}
-	_, prompt, err := adapter.renderMessages(&world.Request{Agent: agent}, &agentState{})
+	texts, err := adapter.renderTemplates(&world.Request{Agent: agent}, &agentState{})
 	require.NoError(t, err)
-	require.Equal(t, "a false b true false false false true true", prompt)
+	require.Equal(t, "a false b true false false false true true", texts.user)
 }
 
 func TestBuildResponse_ChangesTheOldestMemoryOnceInHalfOfMaxMemories(t *testing.T) {
