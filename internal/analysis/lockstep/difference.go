@@ -125,6 +125,9 @@ func compareResult(previous world.Agent, result Result, record *world.Record) st
 		return fmt.Sprintf("saved position is (%d, %d), but the model returns (%d, %d)",
 			record.Position.X, record.Position.Y, expected.Position.X, expected.Position.Y)
 	}
+	if result.LegacyOutput != nil && bytes.Equal(record.Output, result.LegacyOutput) {
+		result.Output = result.LegacyOutput
+	}
 	return cmp.Or(
 		compareValue("public", record.Public.Bytes, expected.Public),
 		compareValue("private", record.Private.Bytes, expected.Private),

@@ -73,6 +73,8 @@ type Model func(ctx context.Context, agent world.AgentIndex, request *world.Requ
 type Result struct {
 	Position                world.Position
 	Public, Private, Output []byte
+	// LegacyOutput, unless nil, is Output as earlier releases saved it. A record may have either.
+	LegacyOutput []byte
 	// Idle is the zero value, or has the request's step as its SourceStep and a Path that begins at Position.
 	Idle world.IdlePeriod
 	// Attributes, unless nil, replaces all three attributes.

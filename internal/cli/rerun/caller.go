@@ -20,6 +20,7 @@ import (
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/pb"
 	"outstep/internal/worker/model"
+	"outstep/internal/worker/model/openai"
 	"outstep/internal/world"
 )
 
@@ -122,9 +123,14 @@ func (rerun *Caller) CallModel(
 			*value = []byte("null")
 		}
 	}
+	var legacyOutput []byte
+	if result.ServedModel != "" {
+		legacyOutput = openai.RemoveServedModel(result.Output)
+	}
 	return lockstep.Result{
 		Position: result.Position, Public: result.Public, Private: result.Private, Output: result.Output,
 		Idle: result.Idle, Attributes: cmp.Or(result.Attributes, &world.NamedAttributes{}), Send: result.Send,
+		LegacyOutput: legacyOutput,
 	}, err
 }
 

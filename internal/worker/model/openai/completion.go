@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -37,6 +38,12 @@ type output struct {
 	FinishReason string      `json:"finish_reason"`
 	Usage        tokenCounts `json:"usage"`
 	Model        string      `json:"model,omitempty"`
+}
+
+// RemoveServedModel returns an encoded output that has a model as the releases without that member saved it.
+func RemoveServedModel(encoded []byte) []byte {
+	// The member is the last, and no string contains an unescaped quote.
+	return slices.Concat(encoded[:bytes.LastIndex(encoded, []byte(`,"model":"`))], []byte("}"))
 }
 
 // envelope holds the members of a response body undecoded, so that a malformed one does not hide the usage.
