@@ -457,6 +457,7 @@ components:
         follows: {type: array, items: {type: string}}
         counters: {type: object, additionalProperties: {type: integer}}
         send: {type: array, items: {type: object, properties: {to: {type: string}, body: {}}}}
+        error: {type: string, description: Why the step was skipped}
     RunList:
       type: object
       properties:
@@ -476,6 +477,7 @@ components:
         saved_steps: {type: integer}
         idle_steps: {type: integer, description: The part of saved_steps that is idle}
         reused_steps: {type: integer, description: The part of saved_steps that a fork took from its origin}
+        skipped_steps: {type: integer, description: The part of saved_steps that has an error in place of a response}
         time_fraction: {type: number, description: The estimated share of the run's time that the saved steps have taken}
         stalled_seconds: {type: number}
         usage: {type: object, additionalProperties: {type: number}}

@@ -88,6 +88,7 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 			formatCount(status.SavedSteps), formatCount(status.CountTotalSteps()), formatCompletion(status))},
 		{"Idle steps", formatStepsWithoutCalls(status.IdleSteps, status)},
 		{"Reused steps", formatStepsWithoutCalls(status.ReusedSteps, status)},
+		{"Skipped steps", formatStepsWithoutCalls(status.SkippedSteps, status)},
 		{"Usage", formatUsage(status.Usage)},
 	}
 	if share, ok := status.ComputeCachedShare(); ok {

@@ -121,7 +121,7 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 	return err
 }
 
-// countCalls returns the number of checked steps that are not idle, and their mean usage of each name in budget.
+// countCalls returns the number of checked steps that have a response, and their mean usage of each name in budget.
 func (check *verification) countCalls(
 	ctx context.Context, budget map[string]float64,
 ) (callCount int64, meanUsage map[string]float64, err error) {
@@ -131,12 +131,15 @@ func (check *verification) countCalls(
 	for name := range budget {
 		selection.Omitted.Costs = selection.Omitted.Costs && name == pb.CallsUsage
 	}
-	if run.IdleSteps == 0 && selection.Omitted.Costs || callCount == 0 {
+	if run.IdleSteps+run.SkippedSteps == 0 && selection.Omitted.Costs || callCount == 0 {
 		return callCount, nil, nil
 	}
 	meanUsage = map[string]float64{}
 	err = run.ScanStoredRecords(ctx, run.RunReference, selection, func(record *world.Record) error {
 		callCount -= int64(record.IdleStepCount)
+		if record.IsSkipped() {
+			callCount--
+		}
 		for _, usage := range record.Usage {
 			if usage.Name != pb.CallsUsage && budget[usage.Name] > 0 {
 				meanUsage[usage.Name] += usage.Amount

@@ -132,6 +132,7 @@ func SumProgress(shards []*Progress) *Progress {
 		total.SavedSteps += shard.GetSavedSteps()
 		total.IdleSteps += shard.GetIdleSteps()
 		total.ReusedSteps += shard.GetReusedSteps()
+		total.SkippedSteps += shard.GetSkippedSteps()
 		total.RewoundSteps += shard.GetRewoundSteps()
 		for name, amount := range shard.GetUsage() {
 			total.Usage[name] += amount

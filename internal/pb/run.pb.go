@@ -700,9 +700,11 @@ type Ledger struct {
 	// No part of the bound either: the unsaved steps of a paused run that have had a response refused.
 	KeyVariants []*KeyVariant `protobuf:"bytes,21,rep,name=key_variants,json=keyVariants,proto3" json:"key_variants,omitempty"`
 	// No part of the bound either: an unsaved step that was rejected while the service answered other steps.
-	RejectedStep  *RejectedStep `protobuf:"bytes,22,opt,name=rejected_step,json=rejectedStep,proto3" json:"rejected_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RejectedStep *RejectedStep `protobuf:"bytes,22,opt,name=rejected_step,json=rejectedStep,proto3" json:"rejected_step,omitempty"`
+	// No part of the bound either: the hashes of the endpoints that have ever served the run, in ascending order.
+	ServedEndpoints []uint64 `protobuf:"fixed64,40,rep,packed,name=served_endpoints,json=servedEndpoints,proto3" json:"served_endpoints,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -822,6 +824,13 @@ func (x *Ledger) GetKeyVariants() []*KeyVariant {
 func (x *Ledger) GetRejectedStep() *RejectedStep {
 	if x != nil {
 		return x.RejectedStep
+	}
+	return nil
+}
+
+func (x *Ledger) GetServedEndpoints() []uint64 {
+	if x != nil {
+		return x.ServedEndpoints
 	}
 	return nil
 }
@@ -1755,6 +1764,8 @@ type Model struct {
 	// The most that one call can add to a total, as declared by the user.
 	MaxUsagePerCall map[string]float64 `protobuf:"bytes,17,rep,name=max_usage_per_call,json=maxUsagePerCall,proto3" json:"max_usage_per_call,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	DispatchOrder   DispatchOrder      `protobuf:"varint,13,opt,name=dispatch_order,json=dispatchOrder,proto3,enum=outstep.v1.DispatchOrder" json:"dispatch_order,omitempty"`
+	// The most steps that may be saved with an error. Unlike the limits above, 0 allows none.
+	MaxSkippedSteps int64 `protobuf:"varint,40,opt,name=max_skipped_steps,json=maxSkippedSteps,proto3" json:"max_skipped_steps,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1901,6 +1912,13 @@ func (x *Model) GetDispatchOrder() DispatchOrder {
 	return DispatchOrder_DISPATCH_ORDER_AUTO
 }
 
+func (x *Model) GetMaxSkippedSteps() int64 {
+	if x != nil {
+		return x.MaxSkippedSteps
+	}
+	return 0
+}
+
 var File_outstep_v1_run_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_run_proto_rawDesc = "" +
@@ -1976,7 +1994,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aD\n" +
 	"\x16UnreservedAmountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x99\a\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc4\a\n" +
 	"\x06Ledger\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12%\n" +
@@ -1992,7 +2010,8 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	" \x03(\v2#.outstep.v1.Ledger.CostSamplesEntryR\vcostSamples\x12O\n" +
 	"\x0fendpoint_limits\x18\x0e \x03(\v2&.outstep.v1.Ledger.EndpointLimitsEntryR\x0eendpointLimits\x129\n" +
 	"\fkey_variants\x18\x15 \x03(\v2\x16.outstep.v1.KeyVariantR\vkeyVariants\x12=\n" +
-	"\rrejected_step\x18\x16 \x01(\v2\x18.outstep.v1.RejectedStepR\frejectedStep\x1a?\n" +
+	"\rrejected_step\x18\x16 \x01(\v2\x18.outstep.v1.RejectedStepR\frejectedStep\x12)\n" +
+	"\x10served_endpoints\x18( \x03(\x06R\x0fservedEndpoints\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aV\n" +
@@ -2082,7 +2101,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x12has_removed_agents\x18\x04 \x01(\bR\x10hasRemovedAgents\"9\n" +
 	"\vParamChange\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x16\n" +
-	"\x06params\x18\x02 \x01(\tR\x06params\"\xe4\a\n" +
+	"\x06params\x18\x02 \x01(\tR\x06params\"\x90\b\n" +
 	"\x05Model\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.outstep.v1.ModelKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12*\n" +
@@ -2100,7 +2119,8 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x11prediction_budget\x18\f \x01(\x01R\x10predictionBudget\x12Y\n" +
 	"\x14max_usage_per_second\x18\x10 \x03(\v2(.outstep.v1.Model.MaxUsagePerSecondEntryR\x11maxUsagePerSecond\x12S\n" +
 	"\x12max_usage_per_call\x18\x11 \x03(\v2&.outstep.v1.Model.MaxUsagePerCallEntryR\x0fmaxUsagePerCall\x12@\n" +
-	"\x0edispatch_order\x18\r \x01(\x0e2\x19.outstep.v1.DispatchOrderR\rdispatchOrder\x1a9\n" +
+	"\x0edispatch_order\x18\r \x01(\x0e2\x19.outstep.v1.DispatchOrderR\rdispatchOrder\x12*\n" +
+	"\x11max_skipped_steps\x18( \x01(\x03R\x0fmaxSkippedSteps\x1a9\n" +
 	"\vBudgetEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aD\n" +

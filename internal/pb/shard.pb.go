@@ -495,14 +495,16 @@ type Progress struct {
 	ReopeningNumber uint64 `protobuf:"varint,10,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
 	// The shard accepts no record until the next OpenRun.
 	Sealed bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	// Steps that RewindRun has deleted, except idle and reused ones. Their calls were paid for.
+	// Steps that RewindRun has deleted, except idle, reused and skipped ones. Their calls were paid for.
 	RewoundSteps int64 `protobuf:"varint,7,opt,name=rewound_steps,json=rewoundSteps,proto3" json:"rewound_steps,omitempty"`
 	// Only if GetProgressRequest.include_lineage is set.
 	Lineage *Lineage `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The part of saved_steps that is idle.
 	IdleSteps int64 `protobuf:"varint,9,opt,name=idle_steps,json=idleSteps,proto3" json:"idle_steps,omitempty"`
 	// The part of saved_steps whose response was taken from another run.
-	ReusedSteps   int64 `protobuf:"varint,15,opt,name=reused_steps,json=reusedSteps,proto3" json:"reused_steps,omitempty"`
+	ReusedSteps int64 `protobuf:"varint,15,opt,name=reused_steps,json=reusedSteps,proto3" json:"reused_steps,omitempty"`
+	// The part of saved_steps that has an error in place of a response.
+	SkippedSteps  int64 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +612,13 @@ func (x *Progress) GetIdleSteps() int64 {
 func (x *Progress) GetReusedSteps() int64 {
 	if x != nil {
 		return x.ReusedSteps
+	}
+	return 0
+}
+
+func (x *Progress) GetSkippedSteps() int64 {
+	if x != nil {
+		return x.SkippedSteps
 	}
 	return 0
 }
@@ -1819,7 +1828,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\x12!\n" +
 	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\x12\x1f\n" +
 	"\vallow_stale\x18\x06 \x01(\bR\n" +
-	"allowStale\"\xcb\x03\n" +
+	"allowStale\"\xf0\x03\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +
@@ -1836,7 +1845,8 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\alineage\x18\b \x01(\v2\x13.outstep.v1.LineageR\alineage\x12\x1d\n" +
 	"\n" +
 	"idle_steps\x18\t \x01(\x03R\tidleSteps\x12!\n" +
-	"\freused_steps\x18\x0f \x01(\x03R\vreusedSteps\x1a8\n" +
+	"\freused_steps\x18\x0f \x01(\x03R\vreusedSteps\x12#\n" +
+	"\rskipped_steps\x18( \x01(\x03R\fskippedSteps\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -47,7 +47,7 @@ func (report *CallReport) MayBeBilled() bool {
 	switch report.GetOutcome() {
 	case Outcome_OUTCOME_UNREACHABLE, Outcome_OUTCOME_REJECTED, Outcome_OUTCOME_INPUT_UNAVAILABLE:
 		return false
-	case Outcome_OUTCOME_CANCELED, Outcome_OUTCOME_FATAL, Outcome_OUTCOME_INVALID:
+	case Outcome_OUTCOME_CANCELED, Outcome_OUTCOME_FATAL, Outcome_OUTCOME_INVALID, Outcome_OUTCOME_SUCCEEDED:
 		return !report.GetUnbilled()
 	default:
 		return true
@@ -78,7 +78,8 @@ func (run *Run) listUsageParts(progress *Progress) [3]map[string]float64 {
 
 // CountRecordedCalls returns the calls whose record is saved, or was until a rewind.
 func (progress *Progress) CountRecordedCalls() int64 {
-	return progress.GetSavedSteps() - progress.GetIdleSteps() - progress.GetReusedSteps() + progress.GetRewoundSteps()
+	return progress.GetSavedSteps() - progress.GetIdleSteps() - progress.GetReusedSteps() -
+		progress.GetSkippedSteps() + progress.GetRewoundSteps()
 }
 
 // CountCalls returns the CallsUsage of ComputeUsage.

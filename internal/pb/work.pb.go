@@ -609,6 +609,7 @@ type CallReport struct {
 	// What the response reported, whatever the outcome.
 	Usage map[string]float64 `protobuf:"bytes,6,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// With OUTCOME_CANCELED, OUTCOME_FATAL or OUTCOME_INVALID: the request was not sent, or was not executed.
+	// With OUTCOME_SUCCEEDED: the step was skipped.
 	Unbilled bool `protobuf:"varint,7,opt,name=unbilled,proto3" json:"unbilled,omitempty"`
 	// With OUTCOME_SUCCEEDED: the response has an output, or changes public or private.
 	HasContent bool `protobuf:"varint,12,opt,name=has_content,json=hasContent,proto3" json:"has_content,omitempty"`
@@ -624,8 +625,10 @@ type CallReport struct {
 	MayBeQuotaExhausted bool `protobuf:"varint,18,opt,name=may_be_quota_exhausted,json=mayBeQuotaExhausted,proto3" json:"may_be_quota_exhausted,omitempty"`
 	// With OUTCOME_INVALID: the reply was discarded only to test whether the server truncates prompts.
 	IsTruncationProbe bool `protobuf:"varint,19,opt,name=is_truncation_probe,json=isTruncationProbe,proto3" json:"is_truncation_probe,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With OUTCOME_INVALID: the response shows that the endpoint cannot serve the run, whatever the step.
+	IsEndpointFault bool `protobuf:"varint,40,opt,name=is_endpoint_fault,json=isEndpointFault,proto3" json:"is_endpoint_fault,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CallReport) Reset() {
@@ -752,6 +755,13 @@ func (x *CallReport) GetMayBeQuotaExhausted() bool {
 func (x *CallReport) GetIsTruncationProbe() bool {
 	if x != nil {
 		return x.IsTruncationProbe
+	}
+	return false
+}
+
+func (x *CallReport) GetIsEndpointFault() bool {
+	if x != nil {
+		return x.IsEndpointFault
 	}
 	return false
 }
@@ -937,7 +947,10 @@ type Task struct {
 	// the worker aborts the call and lists it in WorkerMessage.discarded_call_ids.
 	Recheck bool `protobuf:"varint,10,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	// The index in Model.urls of the URL to call.
-	UrlIndex      int32 `protobuf:"varint,14,opt,name=url_index,json=urlIndex,proto3" json:"url_index,omitempty"`
+	UrlIndex int32 `protobuf:"varint,14,opt,name=url_index,json=urlIndex,proto3" json:"url_index,omitempty"`
+	// Unless empty, the task makes no call: its record is that of the response {}, with this error. The
+	// record is dropped if the session ends, so that only the coordinator that has counted it can have it saved.
+	SkipError     string `protobuf:"bytes,40,opt,name=skip_error,json=skipError,proto3" json:"skip_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1062,13 @@ func (x *Task) GetUrlIndex() int32 {
 	return 0
 }
 
+func (x *Task) GetSkipError() string {
+	if x != nil {
+		return x.SkipError
+	}
+	return ""
+}
+
 var File_outstep_v1_work_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_work_proto_rawDesc = "" +
@@ -1098,7 +1118,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x1b\n" +
-	"\turl_index\x18\b \x01(\x05R\burlIndex\"\x82\x05\n" +
+	"\turl_index\x18\b \x01(\x05R\burlIndex\"\xae\x05\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -1118,7 +1138,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\fis_path_lost\x18\x11 \x01(\bR\n" +
 	"isPathLost\x123\n" +
 	"\x16may_be_quota_exhausted\x18\x12 \x01(\bR\x13mayBeQuotaExhausted\x12.\n" +
-	"\x13is_truncation_probe\x18\x13 \x01(\bR\x11isTruncationProbe\x1a8\n" +
+	"\x13is_truncation_probe\x18\x13 \x01(\bR\x11isTruncationProbe\x12*\n" +
+	"\x11is_endpoint_fault\x18( \x01(\bR\x0fisEndpointFault\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1137,7 +1158,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	" \x01(\bR\visHeartbeat\x12\x1b\n" +
 	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
 	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
-	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xc8\x02\n" +
+	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xe7\x02\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -1153,7 +1174,9 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\arecheck\x18\n" +
 	" \x01(\bR\arecheck\x12\x1b\n" +
-	"\turl_index\x18\x0e \x01(\x05R\burlIndex*\xc0\x01\n" +
+	"\turl_index\x18\x0e \x01(\x05R\burlIndex\x12\x1d\n" +
+	"\n" +
+	"skip_error\x18( \x01(\tR\tskipError*\xc0\x01\n" +
 	"\aOutcome\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x00\x12\x17\n" +
 	"\x13OUTCOME_UNREACHABLE\x10\x01\x12\x14\n" +

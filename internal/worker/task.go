@@ -38,6 +38,7 @@ type task struct {
 	input         inputcodec.Decoded
 	keyVariant    uint64
 	previousError string
+	skipError     string
 
 	// private is the saved value from the start if hasPrivate, and otherwise once the request is loaded.
 	private privateValue
@@ -71,6 +72,7 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 	task := &task{
 		session: session, settings: settings, input: input,
 		keyVariant: message.GetKeyVariant(), previousError: message.GetPreviousError(),
+		skipError: message.GetSkipError(),
 	}
 	task.Task = &calltable.Task{
 		CallID: message.GetCallId(), Run: uid, AgentStep: step, Shard: step.Agent.GetShard(session.link.ShardCount),
@@ -165,6 +167,9 @@ func (task *task) runCall() {
 
 // callModel makes the attempt. Every error that it returns is a *model.Error.
 func (task *task) callModel(request *request) (model.Result, error) {
+	if task.skipError != "" {
+		return buildSkippedResult(request), nil
+	}
 	if err := task.settings.err; err != nil {
 		return model.Result{}, &model.Error{Outcome: pb.Outcome_OUTCOME_FATAL, Message: fmt.Sprintf("%.250s", err)}
 	}
@@ -205,6 +210,9 @@ func (task *task) encodeRecord(request *request, result *model.Result) (encoded 
 		Output: result.Output, InputDigest: result.InputDigest, Latency: result.Latency, Usage: result.Usage,
 		Idle: result.Idle, Attributes: result.EncodedAttributes, ZeroCounters: result.ZeroCounters,
 		Send: result.EncodedSend, InboxBacklog: request.inboxBacklog,
+	}
+	if task.skipError != "" {
+		record.Error = []byte(task.skipError)
 	}
 	if result.Attributes == request.Agent.Attributes {
 		record.Attributes = request.attributes

@@ -114,6 +114,9 @@ func AppendRecordJSON(buffer []byte, id string, record *Record, ids AgentIDs) []
 	if len(record.Send) > 0 {
 		buffer = record.Send.appendJSON(append(buffer, `,"send":`...), ids)
 	}
+	if record.IsSkipped() {
+		buffer = appendString(append(buffer, `,"error":`...), record.Error)
+	}
 	return append(buffer, '}')
 }
 

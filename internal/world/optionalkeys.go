@@ -33,4 +33,10 @@ var OptionalKeys = [...]OptionalKey{
 		}
 		return nil
 	}},
+	{"error", func(record *Record, _ AgentIDs) []byte {
+		if record.IsSkipped() {
+			return appendString(nil, record.Error)
+		}
+		return nil
+	}},
 }

@@ -41,7 +41,15 @@ type Record struct {
 	// ZeroCounters has the counters that the response set to 0. Attributes omits them, but the response is invalid in
 	// a fork without their names.
 	ZeroCounters CounterSet
+	// Error, unless nil, is why the step was skipped: it is saved as if its response were {}, and took no call.
+	Error []byte
 }
+
+// MaxErrorBytes is the limit on Record.Error.
+const MaxErrorBytes = 1 << 10
+
+// IsSkipped reports whether the record has an error in place of a response.
+func (record *Record) IsSkipped() bool { return record.Error != nil }
 
 // MaxDeltaDepth is the limit on Delta.Depth.
 const MaxDeltaDepth = 1024
@@ -83,6 +91,9 @@ const (
 	sectionBacklog
 	sectionZeroCounters
 	sectionLimit
+
+	sectionError  = 1 << 34
+	knownSections = sectionLimit - 1 | sectionError
 
 	agentIndexBits = 24
 	wakeBits       = 2
@@ -143,6 +154,10 @@ var ErrMalformedRecord = errors.New("malformed record encoding")
 // With sectionZeroCounters:
 //
 //	uvarint   CounterSet
+//
+// With sectionError:
+//
+//	field     error
 func AppendRecord(buffer []byte, record *Record) []byte {
 	header := int64(record.Agent)
 	if record.Idle.IsDeclared() {
@@ -168,6 +183,9 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	}
 	if record.ZeroCounters != 0 {
 		header |= sectionZeroCounters
+	}
+	if record.IsSkipped() {
+		header |= sectionError
 	}
 	buffer = appendNumbers(buffer, header, int64(record.Step), int64(record.Position.X), int64(record.Position.Y),
 		int64(record.Step-record.Public.Step), int64(record.Step-record.Private.Step), record.Latency.Microseconds())
@@ -207,6 +225,9 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	if header&sectionZeroCounters != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(record.ZeroCounters))
 	}
+	if header&sectionError != 0 {
+		buffer = appendField(buffer, record.Error)
+	}
 	return buffer
 }
 
@@ -226,7 +247,7 @@ func appendField[Bytes string | ~[]byte](buffer []byte, field Bytes) []byte {
 // of record.Usage is reused.
 func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 	decoder := recordDecoder{remaining: batch}
-	header := decoder.readNumber(sectionLimit - 1)
+	header := decoder.readNumber(knownSections)
 	record.Agent = AgentIndex(header % (1 << agentIndexBits))
 	record.Step = Step(decoder.readNumber(MaxStep))
 	record.Position.X = int32(decoder.readNumber(MaxCoordinate - 1))
@@ -273,7 +294,11 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 	if header&sectionZeroCounters != 0 {
 		record.ZeroCounters = CounterSet(decoder.readNumber(math.MaxUint64))
 	}
-	if decoder.failed || record.Agent >= MaxAgentCount {
+	record.Error = nil
+	if header&sectionError != 0 {
+		record.Error = decoder.readField()
+	}
+	if decoder.failed || header&^knownSections != 0 || record.Agent >= MaxAgentCount {
 		return nil, ErrMalformedRecord
 	}
 	return decoder.remaining, nil

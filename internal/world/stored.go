@@ -3,6 +3,7 @@ package world
 import (
 	"errors"
 	"fmt"
+	"unicode/utf8"
 )
 
 // MaxPathBytes is the size of the longest Path: a difference of two coordinates takes at most 5 bytes.
@@ -29,6 +30,10 @@ func (record *Record) findStoredFormError(firstStep Step) error {
 		return errors.New("is reused, but is idle, is initial or has usage")
 	case (record.Send != nil || record.InboxBacklog.Step > 0) && (record.IsSpan() || record.Step == firstStep):
 		return errors.New("has messages or an inbox backlog, but is idle or initial")
+	case record.IsSkipped() && (record.Idle.IsDeclared() || record.Step == firstStep || record.ReusedFrom != nil):
+		return errors.New("is skipped, but is idle, is initial or is reused")
+	case record.IsSkipped() && (len(record.Error) > MaxErrorBytes || !utf8.Valid(record.Error)):
+		return errors.New("has an oversized or malformed error")
 	case record.IsSpan():
 		return record.findSpanError()
 	case record.Public.Bytes == nil,

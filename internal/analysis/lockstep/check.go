@@ -41,7 +41,7 @@ func (batch *batch) appendRecord(record *world.Record, callsModel bool) {
 	added.Public.Bytes = batch.copyBytes(record.Public.Bytes)
 	added.Private.Bytes = batch.copyBytes(record.Private.Bytes)
 	added.PrivateDelta.Bytes = batch.copyBytes(record.PrivateDelta.Bytes)
-	added.ReusedFrom = batch.copyBytes(record.ReusedFrom)
+	added.ReusedFrom, added.Error = batch.copyBytes(record.ReusedFrom), batch.copyBytes(record.Error)
 	added.Attributes, added.Send = batch.copyBytes(record.Attributes), batch.copyBytes(record.Send)
 	added.Output, added.Idle.Path, added.Usage = batch.copyBytes(record.Output), batch.copyBytes(record.Idle.Path), nil
 }
@@ -104,10 +104,13 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 		request.Run = string(record.ReusedFrom)
 	}
 	cause = cmp.Or(checkDigest(&batch.input, record), moveCause, checkEffects(verifier.effects, record))
-	if cause != "" || !checked.callsModel {
+	if cause != "" || !checked.callsModel && !record.IsSkipped() {
 		return cause, nil
 	}
-	result, err := config.Model(batch.ctx, record.Agent, request)
+	result, err := Result{Position: agent.Position}, error(nil) // the response {} of a skipped step
+	if checked.callsModel {
+		result, err = config.Model(batch.ctx, record.Agent, request)
+	}
 	if err != nil {
 		return "", fmt.Errorf("agent %q step %d: model call failed: %w", agent.ID, record.Step, err)
 	}

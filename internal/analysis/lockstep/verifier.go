@@ -164,7 +164,8 @@ func (verifier *Verifier) appendToBatch(ctx context.Context, record *world.Recor
 		verifier.current = <-verifier.idleBatches
 	}
 	batch, config, callsModel := verifier.current, &verifier.config, false
-	if config.Model != nil && !record.IsSpan() && record.Step > max(config.FirstStep, config.LastTrustedStep) {
+	hasResponse := !record.IsSpan() && !record.IsSkipped()
+	if config.Model != nil && hasResponse && record.Step > max(config.FirstStep, config.LastTrustedStep) {
 		callsModel = config.IsSelected == nil || config.IsSelected(verifier.callCount)
 		verifier.callCount++
 	}

@@ -15,7 +15,11 @@ type fingerprint struct {
 	optional [len(world.OptionalKeys)]uint64
 }
 
-const sendIndex = len(world.OptionalKeys) - 1
+var sendIndex, errorIndex = findKeyIndex("send"), findKeyIndex("error")
+
+func findKeyIndex(name string) int {
+	return slices.IndexFunc(world.OptionalKeys[:], func(key world.OptionalKey) bool { return key.Name == name })
+}
 
 var nullDigest = world.ComputeDigest([]byte("null"))
 
@@ -34,10 +38,10 @@ func (current *fingerprint) applyRecord(record *world.Record, ids world.AgentIDs
 		current.output = world.ComputeDigest(record.Output)
 	}
 	if record.IsSpan() && !isFirstStep { // It keeps the attributes.
-		current.optional[sendIndex] = 0
+		current.optional[sendIndex], current.optional[errorIndex] = 0, 0
 		return
 	}
-	if len(record.Attributes)+len(record.Send) == 0 {
+	if len(record.Attributes)+len(record.Send)+len(record.Error) == 0 {
 		clear(current.optional[:])
 		return
 	}
@@ -47,6 +51,9 @@ func (current *fingerprint) applyRecord(record *world.Record, ids world.AgentIDs
 		if value := key.EncodeValue(record, ids); value != nil {
 			current.optional[index] = world.ComputeDigest(value)
 		}
+	}
+	if record.IsSkipped() { // The text depends on the attempt that failed last.
+		current.optional[errorIndex] = 1
 	}
 }
 

@@ -70,9 +70,10 @@ type RunStatus struct {
 	StalledSeconds float64            `json:"stalled_seconds"`
 	Usage          map[string]float64 `json:"usage"`
 
-	// IdleSteps and ReusedSteps are the disjoint parts of SavedSteps that took no call.
+	// IdleSteps, ReusedSteps and SkippedSteps are the disjoint parts of SavedSteps that took no call.
 	IdleSteps        int64         `json:"idle_steps"`
 	ReusedSteps      int64         `json:"reused_steps"`
+	SkippedSteps     int64         `json:"skipped_steps"`
 	FirstStep        world.Step    `json:"first_step"`
 	Width            int64         `json:"width"`
 	Height           int64         `json:"height"`

@@ -60,6 +60,8 @@ type Start struct {
 	// KeyVariant is 0, except where the attempt needs its own idempotency key.
 	KeyVariant    uint64
 	PreviousError string
+	// SkipError is that of pb.Task.
+	SkipError string
 	// Recheck marks a Start that starts no call and takes no slot: it sends the true input to an announced call.
 	Recheck   bool
 	Predicted bool

@@ -141,7 +141,7 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 	record := &world.Record{
 		Attributes: world.EncodeAttributes([]byte("hall"), world.EncodeFollows([]world.AgentIndex{0}),
 			world.EncodeCounters(map[string]int64{"coins": 1})),
-		Send: world.SentMessages(nil).AppendMessage(0, nil),
+		Send: world.SentMessages(nil).AppendMessage(0, nil), Error: []byte("failed"),
 	}
 	examples := map[string][]byte{"Record": world.AppendRecordJSON(nil, "", record, []string{"ada"})}
 	for _, value := range []any{

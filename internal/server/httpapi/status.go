@@ -131,8 +131,8 @@ func buildStatus(
 		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: spec.GetRules().GetSkewLimit(),
 		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()),
 		SavedSteps: progress.GetSavedSteps(), IdleSteps: progress.GetIdleSteps(),
-		ReusedSteps: progress.GetReusedSteps(),
-		LastError:   activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
+		ReusedSteps: progress.GetReusedSteps(), SkippedSteps: progress.GetSkippedSteps(),
+		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{}, Budget: spec.GetModel().GetBudget(),
 	}
 	result.AgentsDigest = fmt.Sprintf("%x", run.GetAgentsDigest())
@@ -149,7 +149,7 @@ func buildStatus(
 	}
 	// A later coordinator saves a ledger before its first call, so this one has seen every call.
 	if version := run.GetLedger().GetVersion(); version > 0 && activity.GetLedgerVersion() >= version {
-		savedCallCount := result.SavedSteps - result.IdleSteps - result.ReusedSteps
+		savedCallCount := result.SavedSteps - result.IdleSteps - result.ReusedSteps - result.SkippedSteps
 		result.Usage[pb.CallsUsage] = float64(max(activity.GetCallCount(), savedCallCount))
 	}
 	for _, change := range run.GetModelChanges() {

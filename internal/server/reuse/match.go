@@ -112,7 +112,7 @@ func (matcher *matcher) readRecord(
 	return matcher.reader.GetRecord(ctx, run, world.AgentStep{Agent: agent, Step: step}, 0)
 }
 
-// copyRecord returns nil if the response is invalid in the fork.
+// copyRecord returns nil if the step was skipped, or its response is invalid in the fork.
 //
 // The previous values are equal in both runs. So a value changes in the fork exactly if it did in the origin, a delta
 // applies to either, and a new value is equal without a comparison.
@@ -125,7 +125,8 @@ func (matcher *matcher) copyRecord(
 	} else {
 		record, err = matcher.readRecord(ctx, origin, matcher.window.originAgents[lookup.Agent], lookup.Step)
 	}
-	if err != nil || !hasLegalMoves(matcher.batch.Fork.GetSpec().GetRules(), lookup.State.Position, record) ||
+	if err != nil || record.IsSkipped() ||
+		!hasLegalMoves(matcher.batch.Fork.GetSpec().GetRules(), lookup.State.Position, record) ||
 		!matcher.window.convertSections(record, lookup.Agent, origin.GetSpec(), matcher.batch.Fork.GetSpec()) {
 		return nil, err
 	}

@@ -109,6 +109,7 @@ func (writer seriesWriter) writeRun(run *Run) {
 		writer.writeGauge("saved_steps", "Saved agent steps.", float64(status.SavedSteps))
 		writer.writeGauge("idle_steps", "Saved agent steps that are idle.", float64(status.IdleSteps))
 		writer.writeGauge("reused_steps", "Saved agent steps that a fork reused.", float64(status.ReusedSteps))
+		writer.writeGauge("skipped_steps", "Agent steps that were saved with an error.", float64(status.SkippedSteps))
 		writer.writeUsage(status, spec.GetModel().GetBudget())
 	}
 	if calls := run.Activity.GetCallMetrics(); calls != nil {

@@ -53,7 +53,7 @@ func (run *run) subtractStepsAbove(
 		progress.SavedSteps -= stepCount
 		progress.RewoundSteps += stepCount
 	}
-	if progress.GetIdleSteps()+progress.GetReusedSteps() == 0 {
+	if progress.GetIdleSteps()+progress.GetReusedSteps()+progress.GetSkippedSteps() == 0 {
 		return nil
 	}
 	var record world.Record
@@ -65,11 +65,15 @@ func (run *run) subtractStepsAbove(
 			idleCount := int64(countSpanStepsAbove(first.Step, spanLength, keptStep))
 			progress.IdleSteps -= idleCount
 			progress.RewoundSteps -= idleCount
-		case first.Step > keptStep && progress.GetReusedSteps() > 0:
-			if err := decodeCurrentRecord(iterator, &record); err != nil || record.ReusedFrom == nil {
+		case first.Step > keptStep && progress.GetReusedSteps()+progress.GetSkippedSteps() > 0:
+			switch err := decodeCurrentRecord(iterator, &record); {
+			case err == nil && record.ReusedFrom != nil:
+				progress.ReusedSteps--
+			case err == nil && record.IsSkipped():
+				progress.SkippedSteps--
+			default:
 				return err
 			}
-			progress.ReusedSteps--
 			progress.RewoundSteps--
 		}
 		return nil

@@ -73,6 +73,7 @@ func (resolution *resolution) addRecord(record *world.Record) error {
 	added.Idle.Path, added.Usage = resolution.copyBytes(record.Idle.Path), slices.Clone(record.Usage)
 	added.Attributes, added.Send = resolution.copyBytes(record.Attributes), resolution.copyBytes(record.Send)
 	added.ReusedFrom, added.PrivateDelta = resolution.copyBytes(record.ReusedFrom), world.Delta{}
+	added.Error = resolution.copyBytes(record.Error)
 	return resolution.checkHeldBytes()
 }
 

@@ -36,11 +36,12 @@ type run struct {
 	// pending includes the unpublished batch. Store.applyMutex guards it.
 	pending struct {
 		fence
-		table       clockTable
-		savedSteps  int64
-		idleSteps   int64
-		reusedSteps int64
-		usage       map[string]float64
+		table        clockTable
+		savedSteps   int64
+		idleSteps    int64
+		reusedSteps  int64
+		skippedSteps int64
+		usage        map[string]float64
 		// steps has the last step of each of the batch's records. summaries is empty without a subscription.
 		steps     []world.AgentStep
 		summaries []byte
@@ -76,6 +77,7 @@ func newRun(config Config, stored *pb.StoredRun, lineage *pb.Lineage) *run {
 	run.pending.fence = fence{lineage: lineage, openTerm: stored.GetOpenTerm()}
 	run.pending.savedSteps, run.pending.usage = progress.GetSavedSteps(), map[string]float64{}
 	run.pending.idleSteps, run.pending.reusedSteps = progress.GetIdleSteps(), progress.GetReusedSteps()
+	run.pending.skippedSteps = progress.GetSkippedSteps()
 	maps.Copy(run.pending.usage, progress.GetUsage())
 	run.published.fence, run.published.progress = run.pending.fence, progress
 	return run
@@ -95,6 +97,8 @@ func (run *run) acceptRecord(record *world.Record) bool {
 	}
 	if record.ReusedFrom != nil {
 		pending.reusedSteps++
+	} else if record.IsSkipped() {
+		pending.skippedSteps++
 	}
 	maxNameCount := int(run.definition.GetMaxUsageNames())
 	for _, usage := range record.Usage {
@@ -117,7 +121,7 @@ func (run *run) buildStoredRun() *pb.StoredRun {
 		Progress: &pb.Progress{
 			MinStep: int32(pending.table.lowest), MaxStep: int32(pending.table.highest), IdleSteps: pending.idleSteps,
 			SavedSteps: pending.savedSteps, RewoundSteps: run.rewoundSteps, Usage: maps.Clone(pending.usage),
-			ReusedSteps: pending.reusedSteps,
+			ReusedSteps: pending.reusedSteps, SkippedSteps: pending.skippedSteps,
 		},
 	}
 }
@@ -154,6 +158,7 @@ func (run *run) buildProgress(appliedTerm uint64) *pb.Progress {
 		SavedSteps: progress.GetSavedSteps(), RewoundSteps: run.rewoundSteps, Usage: progress.GetUsage(),
 		Generation: run.published.getGeneration(), Sealed: run.published.isSealed(appliedTerm),
 		ReusedSteps: progress.GetReusedSteps(), ReopeningNumber: run.published.getLast().GetReopeningNumber(),
+		SkippedSteps: progress.GetSkippedSteps(),
 	}
 }
 
