@@ -6,7 +6,7 @@ spec:
   replicas: 3
   # A pod's ordinal is its --id, and 0 is no valid id.
   ordinals: {start: 1}
-  # A new cluster is ready only once all its servers run, so the default policy would wait for the first pod forever.
+  # `outstep cluster init` needs all servers, and none is ready before it, so the default policy would start only one.
   podManagementPolicy: Parallel
   # With that policy, a rolling update would delete the last pod even while another is not ready, and so lose the
   # quorum. After a change of the template, run ./update-servers. The null removes the defaults of a rolling update.

@@ -192,7 +192,8 @@ restart_servers() {
 # A new cluster needs every server, so wait_for_cluster fails as soon as one exits, for example on a port in use.
 wait_for_cluster() {
 	local id deadline=$((SECONDS + 300))
-	until outstep runs "${tls[@]}" --timeout 2s &>"$job_directory/startup.log"; do
+	until { $is_continued || outstep cluster init "${tls[@]}" --timeout 2s; } &>"$job_directory/startup.log" &&
+		outstep runs "${tls[@]}" --timeout 2s &>"$job_directory/startup.log"; do
 		for ((id = 1; id <= SERVER_COUNT; id++)); do
 			if ! $is_continued && has_server_exited "$id"; then
 				echo "Server $id exited on ${server_hosts[id - 1]} before the cluster was ready:" >&2

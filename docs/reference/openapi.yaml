@@ -362,6 +362,16 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/MembershipResult"}
         default: *error
+  /v1/cluster/init:
+    post:
+      summary: Create a cluster from empty servers, unless this server has one
+      responses:
+        "200":
+          description: The new or existing cluster
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/InitResult"}
+        default: *error
   /v1/cluster/recover:
     post:
       summary: Remove lost servers without a quorum, and discard the steps that only they held
@@ -721,6 +731,12 @@ components:
       type: object
       properties:
         map_version: {type: integer, description: This version and every later one include the change}
+    InitResult:
+      type: object
+      properties:
+        created: {type: boolean}
+        cluster_id: {type: string}
+        servers: *integers
     RecoveryRequest:
       type: object
       additionalProperties: false

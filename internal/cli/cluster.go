@@ -18,14 +18,14 @@ func init() { registerCommand(newClusterCommand) }
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "cluster COMMAND",
-		Short:   "Show the cluster's health, check its data, and add or remove servers",
+		Short:   "Create a cluster, show its health, check its data, and add or remove servers",
 		GroupID: groupCluster,
 		Args:    cobra.NoArgs,
 		// Without RunE, cobra would answer a misspelled subcommand with the help text and exit status 0.
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newClusterStatusCommand(), newAddServerCommand(), newDecommissionCommand(),
-		newSetReplicasCommand(), newRecoverCommand(), newScrubCommand())
+	command.AddCommand(newClusterInitCommand(), newClusterStatusCommand(), newAddServerCommand(),
+		newDecommissionCommand(), newSetReplicasCommand(), newRecoverCommand(), newScrubCommand())
 	return command
 }
 
@@ -34,11 +34,25 @@ func newClusterCommand() *cobra.Command {
 func bindCluster(command *cobra.Command, execute func(context.Context, connection) error) *cobra.Command {
 	var flags connectionFlags
 	flags.registerServers(command)
+	command.PreRunE = func(*cobra.Command, []string) error {
+		_, err := flags.servers.parseAddresses()
+		return err
+	}
+	return bindClusterFlags(command, &flags, execute)
+}
+
+// bindClusterOrDirectory is bindCluster for a command that the servers of a data directory may need too.
+func bindClusterOrDirectory(command *cobra.Command, execute func(context.Context, connection) error) *cobra.Command {
+	var flags connectionFlags
+	flags.register(command)
+	return bindClusterFlags(command, &flags, execute)
+}
+
+func bindClusterFlags(
+	command *cobra.Command, flags *connectionFlags, execute func(context.Context, connection) error,
+) *cobra.Command {
 	command.ValidArgsFunction = cobra.NoFileCompletions
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if _, err := flags.servers.parseAddresses(); err != nil {
-			return err
-		}
 		err := flags.useConnection(command.Context(), execute)
 		if client.HasCode(err, api.CodeInvalidArgument) {
 			return inputError{err}
@@ -64,6 +78,31 @@ func bindServerIDs(command *cobra.Command, ids *[]uint64) {
 	})
 }
 
+func newClusterInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a cluster from servers that run on empty directories",
+		Long: `Create a cluster once every server of --peers runs on an empty directory. Wait for that up to --timeout.
+
+The command changes nothing if the servers already belong to a cluster. Run it only for a new cluster, and not at
+each start: servers whose volumes failed to mount are empty too.`,
+		Example: "  outstep cluster init --servers server1:7400",
+		Args:    cobra.NoArgs,
+	}
+	return bindClusterOrDirectory(command, func(ctx context.Context, cluster connection) error {
+		result, err := cluster.InitCluster(ctx)
+		if err != nil {
+			return err
+		}
+		format := "Found the existing cluster %d of servers %s. Nothing was changed.\n"
+		if result.IsCreated {
+			format = "Created cluster %d of servers %s.\n"
+		}
+		fmt.Fprintf(command.OutOrStdout(), format, result.ClusterID, formatIDs(result.ServerIDs))
+		return nil
+	})
+}
+
 func newAddServerCommand() *cobra.Command {
 	var addresses map[uint64]string
 	command := &cobra.Command{
@@ -72,7 +111,7 @@ func newAddServerCommand() *cobra.Command {
 		Long: `Add servers to a running cluster. Replicas move to them once they are up.
 
 Start each one before or after this command, on an empty directory, with the cluster's --shards, and with
-itself and the current servers in --peers. New servers that list only each other create a separate cluster.
+itself and the current servers in --peers.
 
 Adding a server that is being decommissioned cancels that.`,
 		Example: "  outstep cluster add 4=server4:7400 5=server5:7400 --servers server1:7400",

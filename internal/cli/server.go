@@ -33,7 +33,7 @@ func newServerCommand() *cobra.Command {
 		Long: `Run one of the replicated servers.
 
 The same command line serves the first start, a restart, and a restart on an empty or restored disk.
-A server joins a running cluster once outstep cluster add has named it.
+An empty server only joins: outstep cluster init creates a cluster, and outstep cluster add extends one.
 SIGTERM hands over leadership and stops.`,
 		GroupID: groupCluster,
 		Args:    cobra.NoArgs,

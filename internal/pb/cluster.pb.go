@@ -263,43 +263,6 @@ func (x *ClusterMap) GetRecoveryId() uint64 {
 	return 0
 }
 
-// UnusedCatalog is a detail of GetRun's NOT_FOUND status if the cluster has never held a run.
-type UnusedCatalog struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UnusedCatalog) Reset() {
-	*x = UnusedCatalog{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UnusedCatalog) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UnusedCatalog) ProtoMessage() {}
-
-func (x *UnusedCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UnusedCatalog.ProtoReflect.Descriptor instead.
-func (*UnusedCatalog) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{2}
-}
-
 type Server struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -319,7 +282,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[3]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +294,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[3]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +307,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Server) GetId() uint64 {
@@ -412,7 +375,7 @@ type ShardPlacement struct {
 
 func (x *ShardPlacement) Reset() {
 	*x = ShardPlacement{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[4]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +387,7 @@ func (x *ShardPlacement) String() string {
 func (*ShardPlacement) ProtoMessage() {}
 
 func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[4]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +400,7 @@ func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPlacement.ProtoReflect.Descriptor instead.
 func (*ShardPlacement) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardPlacement) GetNodeIds() []uint64 {
@@ -484,7 +447,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_outstep_v1_cluster_proto_msgTypes[5]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +459,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_cluster_proto_msgTypes[5]
+	mi := &file_outstep_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +472,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MembershipChange) GetAddedServers() []*Server {
@@ -538,6 +501,59 @@ func (x *MembershipChange) GetExpectedRequestCount() uint64 {
 		return *x.ExpectedRequestCount
 	}
 	return 0
+}
+
+type InitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the cluster existed before the request.
+	IsCreated     bool        `protobuf:"varint,1,opt,name=is_created,json=isCreated,proto3" json:"is_created,omitempty"`
+	Map           *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitResponse) Reset() {
+	*x = InitResponse{}
+	mi := &file_outstep_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitResponse) ProtoMessage() {}
+
+func (x *InitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
+func (*InitResponse) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *InitResponse) GetIsCreated() bool {
+	if x != nil {
+		return x.IsCreated
+	}
+	return false
+}
+
+func (x *InitResponse) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
 }
 
 type RecoveryRequest struct {
@@ -966,8 +982,7 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\rrequest_count\x18\t \x01(\x04R\frequestCount\x12\x1f\n" +
 	"\vrecovery_id\x18\n" +
 	" \x01(\x06R\n" +
-	"recoveryId\"\x0f\n" +
-	"\rUnusedCatalog\"\xf9\x01\n" +
+	"recoveryId\"\xf9\x01\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -986,7 +1001,11 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x12decommissioned_ids\x18\x02 \x03(\x04R\x11decommissionedIds\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\x05R\freplicaCount\x129\n" +
 	"\x16expected_request_count\x18\x04 \x01(\x04H\x00R\x14expectedRequestCount\x88\x01\x01B\x19\n" +
-	"\x17_expected_request_count\"E\n" +
+	"\x17_expected_request_count\"W\n" +
+	"\fInitResponse\x12\x1d\n" +
+	"\n" +
+	"is_created\x18\x01 \x01(\bR\tisCreated\x12(\n" +
+	"\x03map\x18\x02 \x01(\v2\x16.outstep.v1.ClusterMapR\x03map\"E\n" +
 	"\x0fRecoveryRequest\x12\x19\n" +
 	"\blost_ids\x18\x01 \x03(\x04R\alostIds\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"*\n" +
@@ -1053,10 +1072,10 @@ var file_outstep_v1_cluster_proto_goTypes = []any{
 	(ServerState)(0),            // 0: outstep.v1.ServerState
 	(*ClusterLayout)(nil),       // 1: outstep.v1.ClusterLayout
 	(*ClusterMap)(nil),          // 2: outstep.v1.ClusterMap
-	(*UnusedCatalog)(nil),       // 3: outstep.v1.UnusedCatalog
-	(*Server)(nil),              // 4: outstep.v1.Server
-	(*ShardPlacement)(nil),      // 5: outstep.v1.ShardPlacement
-	(*MembershipChange)(nil),    // 6: outstep.v1.MembershipChange
+	(*Server)(nil),              // 3: outstep.v1.Server
+	(*ShardPlacement)(nil),      // 4: outstep.v1.ShardPlacement
+	(*MembershipChange)(nil),    // 5: outstep.v1.MembershipChange
+	(*InitResponse)(nil),        // 6: outstep.v1.InitResponse
 	(*RecoveryRequest)(nil),     // 7: outstep.v1.RecoveryRequest
 	(*RecoveryResponse)(nil),    // 8: outstep.v1.RecoveryResponse
 	(*ClusterHealth)(nil),       // 9: outstep.v1.ClusterHealth
@@ -1069,23 +1088,24 @@ var file_outstep_v1_cluster_proto_goTypes = []any{
 }
 var file_outstep_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: outstep.v1.ClusterMap.initial_layout:type_name -> outstep.v1.ClusterLayout
-	4,  // 1: outstep.v1.ClusterMap.servers:type_name -> outstep.v1.Server
-	5,  // 2: outstep.v1.ClusterMap.shards:type_name -> outstep.v1.ShardPlacement
+	3,  // 1: outstep.v1.ClusterMap.servers:type_name -> outstep.v1.Server
+	4,  // 2: outstep.v1.ClusterMap.shards:type_name -> outstep.v1.ShardPlacement
 	0,  // 3: outstep.v1.Server.state:type_name -> outstep.v1.ServerState
-	4,  // 4: outstep.v1.MembershipChange.added_servers:type_name -> outstep.v1.Server
-	2,  // 5: outstep.v1.ClusterHealth.map:type_name -> outstep.v1.ClusterMap
-	10, // 6: outstep.v1.ClusterHealth.servers:type_name -> outstep.v1.ServerHealth
-	15, // 7: outstep.v1.ClusterHealth.heal_delay:type_name -> google.protobuf.Duration
-	15, // 8: outstep.v1.ServerHealth.downtime:type_name -> google.protobuf.Duration
-	11, // 9: outstep.v1.ServerHealth.report:type_name -> outstep.v1.ServerReport
-	12, // 10: outstep.v1.ServerReport.replica_bytes:type_name -> outstep.v1.ServerReport.ReplicaBytesEntry
-	13, // 11: outstep.v1.ServerReport.corrupt_shards:type_name -> outstep.v1.ServerReport.CorruptShardsEntry
-	14, // 12: outstep.v1.ServerReport.wait_reasons:type_name -> outstep.v1.ServerReport.WaitReasonsEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 4: outstep.v1.MembershipChange.added_servers:type_name -> outstep.v1.Server
+	2,  // 5: outstep.v1.InitResponse.map:type_name -> outstep.v1.ClusterMap
+	2,  // 6: outstep.v1.ClusterHealth.map:type_name -> outstep.v1.ClusterMap
+	10, // 7: outstep.v1.ClusterHealth.servers:type_name -> outstep.v1.ServerHealth
+	15, // 8: outstep.v1.ClusterHealth.heal_delay:type_name -> google.protobuf.Duration
+	15, // 9: outstep.v1.ServerHealth.downtime:type_name -> google.protobuf.Duration
+	11, // 10: outstep.v1.ServerHealth.report:type_name -> outstep.v1.ServerReport
+	12, // 11: outstep.v1.ServerReport.replica_bytes:type_name -> outstep.v1.ServerReport.ReplicaBytesEntry
+	13, // 12: outstep.v1.ServerReport.corrupt_shards:type_name -> outstep.v1.ServerReport.CorruptShardsEntry
+	14, // 13: outstep.v1.ServerReport.wait_reasons:type_name -> outstep.v1.ServerReport.WaitReasonsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_cluster_proto_init() }
@@ -1093,7 +1113,7 @@ func file_outstep_v1_cluster_proto_init() {
 	if File_outstep_v1_cluster_proto != nil {
 		return
 	}
-	file_outstep_v1_cluster_proto_msgTypes[5].OneofWrappers = []any{}
+	file_outstep_v1_cluster_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -118,20 +118,12 @@ type NodeReport struct {
 	Server *ServerReport  `protobuf:"bytes,6,opt,name=server,proto3" json:"server,omitempty"`
 	// The nodes whose reports the sender is receiving. Ascending.
 	HeardNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=heard_node_ids,json=heardNodeIds,proto3" json:"heard_node_ids,omitempty"`
-	// As in NodeRecord.
-	IsFounder bool `protobuf:"varint,12,opt,name=is_founder,json=isFounder,proto3" json:"is_founder,omitempty"`
-	// Present while a server of an older cluster is contacting the sender directly.
-	OlderCluster *OlderCluster `protobuf:"bytes,13,opt,name=older_cluster,json=olderCluster,proto3" json:"older_cluster,omitempty"`
-	// A replica of the sender stores a run. Set only while the sender knows of an older cluster.
-	HoldsRun bool `protobuf:"varint,14,opt,name=holds_run,json=holdsRun,proto3" json:"holds_run,omitempty"`
 	// The running nodes outside the map that have told the sender that they hold no data of this cluster. Ascending.
 	OutsiderIds []uint64 `protobuf:"varint,15,rep,packed,name=outsider_ids,json=outsiderIds,proto3" json:"outsider_ids,omitempty"`
 	// Those of heard_node_ids whose map is older than the sender's.
 	StaleNodeIds []uint64 `protobuf:"varint,16,rep,packed,name=stale_node_ids,json=staleNodeIds,proto3" json:"stale_node_ids,omitempty"`
 	// As in NodeRecord.
 	RelocatedSurvivorIds []uint64 `protobuf:"varint,17,rep,packed,name=relocated_survivor_ids,json=relocatedSurvivorIds,proto3" json:"relocated_survivor_ids,omitempty"`
-	// As in NodeRecord. A sender without a map waits for these servers instead of creating a cluster.
-	EarlierServerIds []uint64 `protobuf:"varint,18,rep,packed,name=earlier_server_ids,json=earlierServerIds,proto3" json:"earlier_server_ids,omitempty"`
 	// As in NodeRecord.
 	CopyRecoveryIds []uint64 `protobuf:"fixed64,19,rep,packed,name=copy_recovery_ids,json=copyRecoveryIds,proto3" json:"copy_recovery_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -217,27 +209,6 @@ func (x *NodeReport) GetHeardNodeIds() []uint64 {
 	return nil
 }
 
-func (x *NodeReport) GetIsFounder() bool {
-	if x != nil {
-		return x.IsFounder
-	}
-	return false
-}
-
-func (x *NodeReport) GetOlderCluster() *OlderCluster {
-	if x != nil {
-		return x.OlderCluster
-	}
-	return nil
-}
-
-func (x *NodeReport) GetHoldsRun() bool {
-	if x != nil {
-		return x.HoldsRun
-	}
-	return false
-}
-
 func (x *NodeReport) GetOutsiderIds() []uint64 {
 	if x != nil {
 		return x.OutsiderIds
@@ -259,81 +230,11 @@ func (x *NodeReport) GetRelocatedSurvivorIds() []uint64 {
 	return nil
 }
 
-func (x *NodeReport) GetEarlierServerIds() []uint64 {
-	if x != nil {
-		return x.EarlierServerIds
-	}
-	return nil
-}
-
 func (x *NodeReport) GetCopyRecoveryIds() []uint64 {
 	if x != nil {
 		return x.CopyRecoveryIds
 	}
 	return nil
-}
-
-// OlderCluster describes a cluster that had the founders of this one as its servers.
-type OlderCluster struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Its running servers that this cluster does not list. Ascending.
-	NodeIds []uint64 `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	// Whether any of its shards has a leader.
-	HasLeader     bool `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OlderCluster) Reset() {
-	*x = OlderCluster{}
-	mi := &file_outstep_v1_node_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OlderCluster) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OlderCluster) ProtoMessage() {}
-
-func (x *OlderCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_node_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OlderCluster.ProtoReflect.Descriptor instead.
-func (*OlderCluster) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_node_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *OlderCluster) GetClusterId() uint64 {
-	if x != nil {
-		return x.ClusterId
-	}
-	return 0
-}
-
-func (x *OlderCluster) GetNodeIds() []uint64 {
-	if x != nil {
-		return x.NodeIds
-	}
-	return nil
-}
-
-func (x *OlderCluster) GetHasLeader() bool {
-	if x != nil {
-		return x.HasLeader
-	}
-	return false
 }
 
 // NodeRecord is stored once for each data directory.
@@ -349,12 +250,8 @@ type NodeRecord struct {
 	BootstrappedShards []int32 `protobuf:"varint,5,rep,packed,name=bootstrapped_shards,json=bootstrappedShards,proto3" json:"bootstrapped_shards,omitempty"`
 	// The latest that the server knows. Absent until it has joined a cluster.
 	Map *ClusterMap `protobuf:"bytes,6,opt,name=map,proto3" json:"map,omitempty"`
-	// The cluster was created while this directory was empty. False in directories that predate format 4.
-	IsFounder bool `protobuf:"varint,7,opt,name=is_founder,json=isFounder,proto3" json:"is_founder,omitempty"`
 	// The survivors of a recovery at new addresses that has removed this server. It serves only once it hears one.
 	RelocatedSurvivorIds []uint64 `protobuf:"varint,8,rep,packed,name=relocated_survivor_ids,json=relocatedSurvivorIds,proto3" json:"relocated_survivor_ids,omitempty"`
-	// The servers, outside the map, of another cluster to which this one's founders may have belonged. Ascending.
-	EarlierServerIds []uint64 `protobuf:"varint,9,rep,packed,name=earlier_server_ids,json=earlierServerIds,proto3" json:"earlier_server_ids,omitempty"`
 	// The ClusterMap.recovery_id of each recovery that is proven to have run on a copy of this cluster.
 	CopyRecoveryIds []uint64 `protobuf:"fixed64,10,rep,packed,name=copy_recovery_ids,json=copyRecoveryIds,proto3" json:"copy_recovery_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -363,7 +260,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_outstep_v1_node_proto_msgTypes[3]
+	mi := &file_outstep_v1_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +272,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_node_proto_msgTypes[3]
+	mi := &file_outstep_v1_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +285,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeRecord) GetNodeId() uint64 {
@@ -433,23 +330,9 @@ func (x *NodeRecord) GetMap() *ClusterMap {
 	return nil
 }
 
-func (x *NodeRecord) GetIsFounder() bool {
-	if x != nil {
-		return x.IsFounder
-	}
-	return false
-}
-
 func (x *NodeRecord) GetRelocatedSurvivorIds() []uint64 {
 	if x != nil {
 		return x.RelocatedSurvivorIds
-	}
-	return nil
-}
-
-func (x *NodeRecord) GetEarlierServerIds() []uint64 {
-	if x != nil {
-		return x.EarlierServerIds
 	}
 	return nil
 }
@@ -472,7 +355,7 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\x05R\x05shard\x12\x18\n" +
-	"\apadding\x18\a \x01(\fR\apaddingJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xd9\x06\n" +
+	"\apadding\x18\a \x01(\fR\apaddingJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xbc\x05\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
 	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +
@@ -482,28 +365,17 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x16.outstep.v1.ClusterMapR\x03map\x121\n" +
 	"\x06layout\x18\x05 \x01(\v2\x19.outstep.v1.ClusterLayoutR\x06layout\x120\n" +
 	"\x06server\x18\x06 \x01(\v2\x18.outstep.v1.ServerReportR\x06server\x12$\n" +
-	"\x0eheard_node_ids\x18\a \x03(\x04R\fheardNodeIds\x12\x1d\n" +
-	"\n" +
-	"is_founder\x18\f \x01(\bR\tisFounder\x12=\n" +
-	"\rolder_cluster\x18\r \x01(\v2\x18.outstep.v1.OlderClusterR\folderCluster\x12\x1b\n" +
-	"\tholds_run\x18\x0e \x01(\bR\bholdsRun\x12!\n" +
+	"\x0eheard_node_ids\x18\a \x03(\x04R\fheardNodeIds\x12!\n" +
 	"\foutsider_ids\x18\x0f \x03(\x04R\voutsiderIds\x12$\n" +
 	"\x0estale_node_ids\x18\x10 \x03(\x04R\fstaleNodeIds\x124\n" +
-	"\x16relocated_survivor_ids\x18\x11 \x03(\x04R\x14relocatedSurvivorIds\x12,\n" +
-	"\x12earlier_server_ids\x18\x12 \x03(\x04R\x10earlierServerIds\x12*\n" +
+	"\x16relocated_survivor_ids\x18\x11 \x03(\x04R\x14relocatedSurvivorIds\x12*\n" +
 	"\x11copy_recovery_ids\x18\x13 \x03(\x06R\x0fcopyRecoveryIds\x1aQ\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.ShardRouteR\x05value:\x028\x01\x1a<\n" +
 	"\x0eHopCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"g\n" +
-	"\fOlderCluster\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x12\x1d\n" +
-	"\n" +
-	"has_leader\x18\x03 \x01(\bR\thasLeader\"\xac\x03\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01J\x04\b\f\x10\x0fJ\x04\b\x12\x10\x13\"\xeb\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x121\n" +
@@ -512,13 +384,11 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"markerName\x12'\n" +
 	"\x0fmarker_identity\x18\x04 \x01(\tR\x0emarkerIdentity\x12/\n" +
 	"\x13bootstrapped_shards\x18\x05 \x03(\x05R\x12bootstrappedShards\x12(\n" +
-	"\x03map\x18\x06 \x01(\v2\x16.outstep.v1.ClusterMapR\x03map\x12\x1d\n" +
-	"\n" +
-	"is_founder\x18\a \x01(\bR\tisFounder\x124\n" +
-	"\x16relocated_survivor_ids\x18\b \x03(\x04R\x14relocatedSurvivorIds\x12,\n" +
-	"\x12earlier_server_ids\x18\t \x03(\x04R\x10earlierServerIds\x12*\n" +
+	"\x03map\x18\x06 \x01(\v2\x16.outstep.v1.ClusterMapR\x03map\x124\n" +
+	"\x16relocated_survivor_ids\x18\b \x03(\x04R\x14relocatedSurvivorIds\x12*\n" +
 	"\x11copy_recovery_ids\x18\n" +
-	" \x03(\x06R\x0fcopyRecoveryIdsB\x15Z\x13outstep/internal/pbb\x06proto3"
+	" \x03(\x06R\x0fcopyRecoveryIdsJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"B\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_node_proto_rawDescOnce sync.Once
@@ -532,34 +402,32 @@ func file_outstep_v1_node_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_node_proto_rawDescData
 }
 
-var file_outstep_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_outstep_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_outstep_v1_node_proto_goTypes = []any{
 	(*StreamHeader)(nil),  // 0: outstep.v1.StreamHeader
 	(*NodeReport)(nil),    // 1: outstep.v1.NodeReport
-	(*OlderCluster)(nil),  // 2: outstep.v1.OlderCluster
-	(*NodeRecord)(nil),    // 3: outstep.v1.NodeRecord
-	nil,                   // 4: outstep.v1.NodeReport.RoutesEntry
-	nil,                   // 5: outstep.v1.NodeReport.HopCountsEntry
-	(*ClusterMap)(nil),    // 6: outstep.v1.ClusterMap
-	(*ClusterLayout)(nil), // 7: outstep.v1.ClusterLayout
-	(*ServerReport)(nil),  // 8: outstep.v1.ServerReport
-	(*ShardRoute)(nil),    // 9: outstep.v1.ShardRoute
+	(*NodeRecord)(nil),    // 2: outstep.v1.NodeRecord
+	nil,                   // 3: outstep.v1.NodeReport.RoutesEntry
+	nil,                   // 4: outstep.v1.NodeReport.HopCountsEntry
+	(*ClusterMap)(nil),    // 5: outstep.v1.ClusterMap
+	(*ClusterLayout)(nil), // 6: outstep.v1.ClusterLayout
+	(*ServerReport)(nil),  // 7: outstep.v1.ServerReport
+	(*ShardRoute)(nil),    // 8: outstep.v1.ShardRoute
 }
 var file_outstep_v1_node_proto_depIdxs = []int32{
-	4, // 0: outstep.v1.NodeReport.routes:type_name -> outstep.v1.NodeReport.RoutesEntry
-	5, // 1: outstep.v1.NodeReport.hop_counts:type_name -> outstep.v1.NodeReport.HopCountsEntry
-	6, // 2: outstep.v1.NodeReport.map:type_name -> outstep.v1.ClusterMap
-	7, // 3: outstep.v1.NodeReport.layout:type_name -> outstep.v1.ClusterLayout
-	8, // 4: outstep.v1.NodeReport.server:type_name -> outstep.v1.ServerReport
-	2, // 5: outstep.v1.NodeReport.older_cluster:type_name -> outstep.v1.OlderCluster
-	7, // 6: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
-	6, // 7: outstep.v1.NodeRecord.map:type_name -> outstep.v1.ClusterMap
-	9, // 8: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3, // 0: outstep.v1.NodeReport.routes:type_name -> outstep.v1.NodeReport.RoutesEntry
+	4, // 1: outstep.v1.NodeReport.hop_counts:type_name -> outstep.v1.NodeReport.HopCountsEntry
+	5, // 2: outstep.v1.NodeReport.map:type_name -> outstep.v1.ClusterMap
+	6, // 3: outstep.v1.NodeReport.layout:type_name -> outstep.v1.ClusterLayout
+	7, // 4: outstep.v1.NodeReport.server:type_name -> outstep.v1.ServerReport
+	6, // 5: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
+	5, // 6: outstep.v1.NodeRecord.map:type_name -> outstep.v1.ClusterMap
+	8, // 7: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_node_proto_init() }
@@ -575,7 +443,7 @@ func file_outstep_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_node_proto_rawDesc), len(file_outstep_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,9 +27,10 @@ var File_outstep_v1_cluster_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
 	" outstep/v1/cluster_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/cluster.proto2\xee\x01\n" +
+	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/cluster.proto2\xaf\x02\n" +
 	"\x0eClusterService\x12E\n" +
-	"\x10GetClusterHealth\x12\x16.google.protobuf.Empty\x1a\x19.outstep.v1.ClusterHealth\x12H\n" +
+	"\x10GetClusterHealth\x12\x16.google.protobuf.Empty\x1a\x19.outstep.v1.ClusterHealth\x12?\n" +
+	"\vInitCluster\x12\x16.google.protobuf.Empty\x1a\x18.outstep.v1.InitResponse\x12H\n" +
 	"\x10ChangeMembership\x12\x1c.outstep.v1.MembershipChange\x1a\x16.outstep.v1.ClusterMap\x12K\n" +
 	"\x0eRecoverCluster\x12\x1b.outstep.v1.RecoveryRequest\x1a\x1c.outstep.v1.RecoveryResponseB\x16Z\x14outstep/internal/rpcb\x06proto3"
 
@@ -38,18 +39,21 @@ var file_outstep_v1_cluster_service_proto_goTypes = []any{
 	(*pb.MembershipChange)(nil), // 1: outstep.v1.MembershipChange
 	(*pb.RecoveryRequest)(nil),  // 2: outstep.v1.RecoveryRequest
 	(*pb.ClusterHealth)(nil),    // 3: outstep.v1.ClusterHealth
-	(*pb.ClusterMap)(nil),       // 4: outstep.v1.ClusterMap
-	(*pb.RecoveryResponse)(nil), // 5: outstep.v1.RecoveryResponse
+	(*pb.InitResponse)(nil),     // 4: outstep.v1.InitResponse
+	(*pb.ClusterMap)(nil),       // 5: outstep.v1.ClusterMap
+	(*pb.RecoveryResponse)(nil), // 6: outstep.v1.RecoveryResponse
 }
 var file_outstep_v1_cluster_service_proto_depIdxs = []int32{
 	0, // 0: outstep.v1.ClusterService.GetClusterHealth:input_type -> google.protobuf.Empty
-	1, // 1: outstep.v1.ClusterService.ChangeMembership:input_type -> outstep.v1.MembershipChange
-	2, // 2: outstep.v1.ClusterService.RecoverCluster:input_type -> outstep.v1.RecoveryRequest
-	3, // 3: outstep.v1.ClusterService.GetClusterHealth:output_type -> outstep.v1.ClusterHealth
-	4, // 4: outstep.v1.ClusterService.ChangeMembership:output_type -> outstep.v1.ClusterMap
-	5, // 5: outstep.v1.ClusterService.RecoverCluster:output_type -> outstep.v1.RecoveryResponse
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	0, // 1: outstep.v1.ClusterService.InitCluster:input_type -> google.protobuf.Empty
+	1, // 2: outstep.v1.ClusterService.ChangeMembership:input_type -> outstep.v1.MembershipChange
+	2, // 3: outstep.v1.ClusterService.RecoverCluster:input_type -> outstep.v1.RecoveryRequest
+	3, // 4: outstep.v1.ClusterService.GetClusterHealth:output_type -> outstep.v1.ClusterHealth
+	4, // 5: outstep.v1.ClusterService.InitCluster:output_type -> outstep.v1.InitResponse
+	5, // 6: outstep.v1.ClusterService.ChangeMembership:output_type -> outstep.v1.ClusterMap
+	6, // 7: outstep.v1.ClusterService.RecoverCluster:output_type -> outstep.v1.RecoveryResponse
+	4, // [4:8] is the sub-list for method output_type
+	0, // [0:4] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ClusterService_GetClusterHealth_FullMethodName = "/outstep.v1.ClusterService/GetClusterHealth"
+	ClusterService_InitCluster_FullMethodName      = "/outstep.v1.ClusterService/InitCluster"
 	ClusterService_ChangeMembership_FullMethodName = "/outstep.v1.ClusterService/ChangeMembership"
 	ClusterService_RecoverCluster_FullMethodName   = "/outstep.v1.ClusterService/RecoverCluster"
 )
@@ -35,6 +36,8 @@ const (
 type ClusterServiceClient interface {
 	// Any server answers, without a quorum.
 	GetClusterHealth(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.ClusterHealth, error)
+	// Creates a cluster unless the server belongs to one. Every server of its --peers must be up and empty.
+	InitCluster(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.InitResponse, error)
 	// The leader of shard 0 answers once the change is committed. Replicas move afterwards.
 	ChangeMembership(ctx context.Context, in *pb.MembershipChange, opts ...grpc.CallOption) (*pb.ClusterMap, error)
 	// Any server answers, without a quorum. Every server that is not lost must be up, and no lost one.
@@ -53,6 +56,16 @@ func (c *clusterServiceClient) GetClusterHealth(ctx context.Context, in *emptypb
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(pb.ClusterHealth)
 	err := c.cc.Invoke(ctx, ClusterService_GetClusterHealth_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) InitCluster(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.InitResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.InitResponse)
+	err := c.cc.Invoke(ctx, ClusterService_InitCluster_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +101,8 @@ func (c *clusterServiceClient) RecoverCluster(ctx context.Context, in *pb.Recove
 type ClusterServiceServer interface {
 	// Any server answers, without a quorum.
 	GetClusterHealth(context.Context, *emptypb.Empty) (*pb.ClusterHealth, error)
+	// Creates a cluster unless the server belongs to one. Every server of its --peers must be up and empty.
+	InitCluster(context.Context, *emptypb.Empty) (*pb.InitResponse, error)
 	// The leader of shard 0 answers once the change is committed. Replicas move afterwards.
 	ChangeMembership(context.Context, *pb.MembershipChange) (*pb.ClusterMap, error)
 	// Any server answers, without a quorum. Every server that is not lost must be up, and no lost one.
@@ -104,6 +119,9 @@ type UnimplementedClusterServiceServer struct{}
 
 func (UnimplementedClusterServiceServer) GetClusterHealth(context.Context, *emptypb.Empty) (*pb.ClusterHealth, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClusterHealth not implemented")
+}
+func (UnimplementedClusterServiceServer) InitCluster(context.Context, *emptypb.Empty) (*pb.InitResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method InitCluster not implemented")
 }
 func (UnimplementedClusterServiceServer) ChangeMembership(context.Context, *pb.MembershipChange) (*pb.ClusterMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeMembership not implemented")
@@ -146,6 +164,24 @@ func _ClusterService_GetClusterHealth_Handler(srv interface{}, ctx context.Conte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).GetClusterHealth(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_InitCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).InitCluster(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_InitCluster_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).InitCluster(ctx, req.(*emptypb.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -196,6 +232,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetClusterHealth",
 			Handler:    _ClusterService_GetClusterHealth_Handler,
+		},
+		{
+			MethodName: "InitCluster",
+			Handler:    _ClusterService_InitCluster_Handler,
 		},
 		{
 			MethodName: "ChangeMembership",

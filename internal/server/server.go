@@ -53,10 +53,8 @@ type Config struct {
 	FoundingDelay time.Duration
 	Security      transport.Security
 	// FS defaults to the operating system's file system.
-	FS vfs.FS
-	// leftClusterID is as in placement.Config.
-	leftClusterID uint64
-	Tuning        Tuning
+	FS     vfs.FS
+	Tuning Tuning
 }
 
 // Run serves until ctx is canceled, and then hands over its leaderships. It
@@ -67,18 +65,6 @@ func Run(ctx context.Context, config Config) error {
 	if err := readdelay.Start(); err != nil {
 		return err
 	}
-	for {
-		err := runNode(ctx, config)
-		rejoin, isRejoining := errors.AsType[replica.RejoinError](err)
-		if !isRejoining {
-			return err
-		}
-		slog.Warn("restarting as an empty server, to join the cluster that lists this one", "id", config.NodeID)
-		config.leftClusterID = rejoin.LeftClusterID
-	}
-}
-
-func runNode(ctx context.Context, config Config) error {
 	listener, err := transport.ListenWithConfig(config.ListenConfig, config.Listen, config.Security)
 	if err != nil {
 		return err
@@ -198,7 +184,7 @@ func openHost(
 			NodeID: config.NodeID, Addresses: config.Peers, Zone: config.Zone,
 			ShardCount: config.ShardCount, ReplicaCount: config.ReplicaCount,
 			HealingDelay: config.HealingDelay, FoundingDelay: config.FoundingDelay,
-			LoopbackID: transport.GetLoopbackID(), LeftClusterID: config.leftClusterID,
+			LoopbackID: transport.GetLoopbackID(),
 		},
 		SetAddresses: peers.SetAddresses, Resize: budget.resize, LoadClusterMap: (*store.Store).GetClusterMap,
 		Directory: config.DataDirectory, FS: config.FS, Tuning: config.Tuning.Replica,
@@ -210,7 +196,6 @@ func openHost(
 			}
 			return connection, err
 		},
-		MayHaveRuns: (*store.Store).MayHaveRuns,
 		OpenStateMachine: func(shard int, fs vfs.FS, directory string) (*store.Store, error) {
 			return store.Open(store.Config{
 				Directory: directory, FS: fs, Shard: shard, ShardCount: config.ShardCount,

@@ -92,6 +92,7 @@ func TestTheKubernetesCommandLinesFormAClusterThatSurvivesARollingUpdate(t *test
 	}
 	startPod(workers, 0)
 	scenarioPath := startModel(t, respondWithChecksum).writeScenario(t, 3, buildAgentLines(5)...)
+	startClient("cluster", "init").requireExit(0)
 	for index, pod := range pods {
 		runID := fmt.Sprint("run-", index)
 		startClient("submit", scenarioPath, "--run-id", runID).requireExit(0)

@@ -30,16 +30,17 @@ type elasticCluster struct {
 // startElasticCluster returns a healthy cluster, which has addresses for servers up to id 6.
 func startElasticCluster(t *testing.T, serverCount int, securityFlags []string, serverFlags ...string) *elasticCluster {
 	cluster := &elasticCluster{t, serverFlags, securityFlags, map[int]string{}, map[int]*process{}}
-	var founderIDs []int
+	var initialIDs []int
 	for id := 1; id <= 6; id++ {
 		cluster.addresses[id] = reserveAddress(t)
 		if id <= serverCount {
-			founderIDs = append(founderIDs, id)
+			initialIDs = append(initialIDs, id)
 		}
 	}
-	for _, id := range founderIDs {
-		cluster.startServer(id, founderIDs...)
+	for _, id := range initialIDs {
+		cluster.startServer(id, initialIDs...)
 	}
+	cluster.startCommand(serverCount, "cluster", "init").requireExit(0)
 	cluster.waitForStatus(1, "healthy")
 	return cluster
 }

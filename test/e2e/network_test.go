@@ -81,6 +81,7 @@ func startProxiedCluster(t *testing.T, serverCount, shardCount int, serverFlags 
 		cluster.servers = append(cluster.servers, startWithFileLimit(t, testFileLimit, arguments...))
 		cluster.servers[index].waitForOutput("server started")
 	}
+	runOutstep(t, "cluster", "init", "--servers", cluster.addresses[0])
 	model := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		time.Sleep(50 * time.Millisecond)
 		fmt.Fprint(writer, "{}")

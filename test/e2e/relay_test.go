@@ -39,6 +39,7 @@ func TestRelaysWithTLSCarryTheLargestRecordsAtTheFileLimit(t *testing.T) {
 			"--tls-cert", certFile, "--tls-key", keyFile, "--tuning", `{"Coordinator":{"MaxDirectSessionCount":1}}`,
 		}, securityFlags...)...).waitForOutput("server started")
 	}
+	runOutstep(t, append([]string{"cluster", "init", "--servers", addresses[0]}, securityFlags...)...)
 	ctx, drain := context.WithCancel(t.Context())
 	var workers sync.WaitGroup
 	startWorkers := func(count int) {

@@ -76,5 +76,5 @@
 //
 // The upgrade cases build the first release from the Git history, and are skipped without it. A server that is
 // added during a case has proxies only toward its --peers. The cases named emptied_* block those, so that the first
-// servers create a second cluster.
+// servers stay empty.
 package faults

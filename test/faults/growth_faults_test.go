@@ -5,6 +5,8 @@ package faults
 import (
 	"strconv"
 
+	"github.com/stretchr/testify/require"
+
 	"outstep/test/faults/cluster"
 )
 
@@ -36,7 +38,7 @@ func growAndRetire(h *harness) {
 }
 
 // returnRetiredServers starts each retired server on a disk from its time as a voter, and then on an empty one.
-// Neither that disk nor its command line names a current member.
+// Neither that disk nor its command line names a current member. The first must stop, and the second only wait.
 func returnRetiredServers(h *harness) {
 	retired := h.Servers[:h.serverCount]
 	for _, server := range retired {
@@ -52,8 +54,14 @@ func returnRetiredServers(h *harness) {
 		server.RestoreDisk()
 		h.requireRefusedReturn(server)
 		server.EraseDisk()
-		h.requireRefusedReturn(server)
+		server.Start()
 	}
+	sleepThroughTimeouts()
+	for _, server := range retired {
+		require.Contains(h.t, server.ReadLog(), "outstep cluster init")
+		require.False(h.t, server.IsReady(), "%s serves a second cluster", server.Name)
+	}
+	h.requireProgress()
 }
 
 // decommissionDeadServer leaves a disk that is no copy and knows nothing of its removal.

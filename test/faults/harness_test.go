@@ -205,6 +205,7 @@ func (h *harness) startCluster() {
 	if h.serverBinary != nil {
 		config.FaultyServerBinary = h.serverBinary.getPath(h.t)
 	}
+	config.CreatesClusterAtStart = h.startsOnFirstRelease
 	h.Cluster = cluster.Start(h.t, config)
 }
 

@@ -47,16 +47,17 @@ var membershipBugs = []caseBug{
 	{
 		plantBug("unchecked_cluster_id", replaceCode("rpc/transport", "cluster.go",
 			"expectedID == FormatClusterID(identity.ClusterID)", "true")),
-		"emptied_founders_of_seven", threeOnThree, `does not exist|not_found|404`,
+		"second_cluster", threeOnThree, `does not exist|not_found|404`,
 	},
 	{
 		plantBug("workers_follow_any_cluster", replaceCode("rpc/discovery", "cluster.go",
-			"return isOlder(other, directory.newest) ||", "return true ||")),
+			"return directory.countAnswers(directory.clusterID) == 0 &&", "return true ||")),
 		"emptied_retired_servers", oneOnThree, stallPattern,
 	},
 	{
-		plantBug("rejoin_with_a_run", replaceCode("storage/store", "presence.go", "= iterator.First()", "= false")),
-		"emptied_founders_with_a_run", oneOnThree, "left a cluster with a run",
+		plantBug("cluster_without_init", replaceCode("storage/replica", "controller.go",
+			"awaitUpdateInterval(ctx, changed)", "awaitUpdateInterval(ctx, changed); c.createFirstMap(ctx)")),
+		"emptied_three_of_five", threeOnThree, "serves a second cluster",
 	},
 	{
 		plantBug("founding_is_final", replaceCode("storage/consensus", "branch.go",

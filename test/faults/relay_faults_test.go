@@ -35,7 +35,7 @@ var relayCases = []targetedFault{
 	addRelays(fault{"relay_reset_connections", func(h *harness) { resetConnections(h.GetOthers()...) }, options{}},
 		threeOnThree),
 	// The coordinator and every relay come back as servers of a second cluster.
-	addRelays(buildFounderFault("relay_of_another_cluster", 5, rejoinOlderCluster), threeOnThree),
+	addRelays(buildEmptiedFault("relay_of_another_cluster", 5, initAndEraseSecondCluster), threeOnThree),
 }
 
 // addRelays injects the fault once a relay has sessions. The chance that none of 8 workers selects one is 1 in 10^6.

@@ -12,7 +12,7 @@ var upgradeCases = []targetedFault{
 	{buildUpgradeFault("stopped", stopFirstRelease), listPlazas(varyingModel, oneOnThree, fiveOnFive, sixOnSix)},
 	{buildUpgradeFault("killed", killFirstReleaseWithLaggingServer),
 		listPlazas(varyingModel, threeOnThree, fiveOnFive, sixOnSix)},
-	// The first server is the one that creates a new cluster, which on five servers would have five replicas.
+	// The empty server must not take the default for a new cluster, which on five servers is five replicas.
 	{buildUpgradeFault("empty_disk", func(h *harness) {
 		killFirstRelease(h, h.Servers)
 		h.Servers[0].EraseDisk()

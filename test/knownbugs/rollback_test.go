@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -44,52 +43,6 @@ func TestOneRevertedDiskLosesNoSavedStep(t *testing.T) {
 	reverted.Start()
 	lagging.Start()
 	require.Contains(knownbug.ExpectFailure(t), validStatusCodes, pollStatusCode(lagging, "/v1/runs/town/snapshots/5"))
-}
-
-// startSecondCluster leaves only the emptied founders of a cluster that has served run "town".
-func startSecondCluster(t *testing.T) *testCluster {
-	longtest.SkipIfShort(t)
-	c := startServers(t, cluster.Config{})
-	founders := slices.Clone(c.Servers)
-	for range 4 {
-		server := c.CreateServer(founders...)
-		server.Start()
-		c.runCommand("cluster", "add", fmt.Sprintf("%d=%s", server.ID, server.GetAddress()))
-	}
-	c.runCommand("cluster", "set-replicas", "5")
-	c.SetReplicaCount(5)
-	c.WaitUntilSettled()
-	c.submitRun("town", buildScenario(buildAgents(1, nil), 1, startModel(t, respondRandomly).buildHTTPSettings(nil)))
-	c.waitForBody(founders[0], "/v1/runs/town/snapshots/0")
-
-	cluster.Kill(c.Servers...)
-	for _, founder := range founders {
-		founder.EraseDisk()
-		founder.Start()
-	}
-	c.WaitUntil("the founders have created a second cluster", founders[0].IsReady)
-	return c
-}
-
-func TestEmptiedFoundersDoNotDenyASavedRecord(t *testing.T) {
-	c := startSecondCluster(t)
-	for _, path := range []string{"/snapshots/0", "/agents/a0/steps/0", "?uid=0123456789abcdef"} {
-		var statusCode int
-		c.WaitUntil("the run is looked up", func() bool {
-			var body []byte
-			statusCode, body = c.Servers[0].FetchPath("/v1/runs/town" + path)
-			return statusCode == http.StatusNotFound || strings.Contains(string(body), "never held a run")
-		})
-		require.Equal(t, http.StatusServiceUnavailable, statusCode, path)
-	}
-	require.Equal(t, http.StatusNotFound, pollStatusCode(c.Servers[0], "/v1/runs/other"))
-}
-
-func TestEmptiedFoundersWithANewRunDoNotDenyASavedRecord(t *testing.T) {
-	c := startSecondCluster(t)
-	c.submitRun("other", buildScenario(buildAgents(1, nil), 1, object{"kind": "http", "url": cluster.ModelURL}))
-	statusCode := pollStatusCode(c.Servers[0], "/v1/runs/town/snapshots/0")
-	require.Contains(knownbug.ExpectFailure(t), validStatusCodes, statusCode)
 }
 
 // computeTwoHistories completes run "town" twice from the same disks, and calls observe after each completion.

@@ -34,13 +34,11 @@ type host struct {
 	isProbing  bool
 	// proposer has an unfinished proposal of a map, or is nil.
 	proposer *replica
-	// holdsRun is set by a script, for a server of a second cluster.
-	holdsRun bool
 }
 
 func (s *Simulation) startHost(server *server) {
 	h := &host{process: &process{Simulation: s, node: server.id}, server: server, updateTime: s.now}
-	server.config.NewClusterID = uint64(s.now) + 1 // A random draw would change the faults of every seed.
+	server.config.BootID = uint64(s.now) + 1 // A random draw would change the faults of every seed.
 	var err error
 	h.core, err = placement.New(server.config, server.disk.record)
 	if err != nil {
@@ -62,27 +60,7 @@ func (s *Simulation) startHost(server *server) {
 	})
 }
 
-// rejoin restarts the server on an empty disk.
-func (h *host) rejoin() {
-	h.counts["rejoined server"]++
-	h.crashServer(h.server, true)
-	h.server.disk, h.server.config.LeftClusterID = h.newDisk(), h.core.GetMap().ClusterId
-	h.startServer(h.server)
-	h.server.config.LeftClusterID = 0
-}
-
-// isInSecondCluster holds on emptied servers that have created another cluster. Only its placement is simulated,
-// because the oracles follow one history of each shard.
-func (h *host) isInSecondCluster() bool {
-	own, first := h.core.GetMap(), h.history[0].clusterMap
-	return own != nil && first != nil && own.ClusterId != first.ClusterId
-}
-
 func (h *host) exit(cause error) {
-	if errors.Is(cause, placement.ErrRejoin) {
-		h.rejoin()
-		return
-	}
 	isRemoval := errors.Is(cause, placement.ErrDecommissioned) || errors.Is(cause, placement.ErrRemoved)
 	if !isRemoval || !h.server.wasDecommissioned {
 		fail("node %d stopped: %w", h.node, cause)
@@ -124,11 +102,23 @@ func (h *host) scheduleUpdate() {
 	}
 }
 
+// initCluster is the administrator's command, which is repeated until the cluster exists.
+func (h *host) initCluster() {
+	if h.core.GetMap() != nil || h.core.GetBootstrapNodeID() != h.node || h.findLatestMap() != nil {
+		return
+	}
+	if first, err := h.core.BuildFirstMap(); err == nil {
+		h.server.disk.record = &pb.NodeRecord{NodeId: h.node, Map: proto.CloneOf(first)}
+		h.core.AdoptMap(first)
+	}
+}
+
 func (h *host) update() {
+	h.initCluster()
 	input := placement.Input{
 		Elapsed: h.now - h.updateTime, Replicas: map[int]placement.Replica{},
 		FreeDiskBytes: diskBytes, TotalDiskBytes: diskBytes, MaxReplicaCount: h.shardCount,
-		DiskDelays: h.diskTimer.GetDelays(), HoldsRun: h.holdsRun,
+		DiskDelays: h.diskTimer.GetDelays(),
 	}
 	for _, r := range h.server.listReplicas() {
 		input.Replicas[r.shard] = placement.Replica{Status: r.status}
@@ -154,7 +144,6 @@ func (h *host) saveAndApplyState(state *placement.State) {
 		h.whenRunning(func() {
 			h.server.disk.record = &pb.NodeRecord{
 				NodeId: h.node, Map: report.Map, BootstrappedShards: report.BootstrappedShards,
-				IsFounder: report.IsFounder,
 			}
 			h.isSaving = false
 			h.applyState(state)
@@ -169,7 +158,7 @@ func (h *host) applyState(state *placement.State) {
 		return
 	}
 	for _, shard := range state.RequiredShards {
-		if h.server.replicas[shard] == nil && !h.isInSecondCluster() {
+		if h.server.replicas[shard] == nil {
 			h.logger.Info("creating a replica", "node", h.node, "shard", shard)
 			h.startReplica(h.server, shard)
 			h.scheduleUpdate()

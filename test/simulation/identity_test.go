@@ -9,19 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// runSecondClusterScenario grows a cluster of three to serverCount. The three then restart empty, cut off from the
-// other servers, and have created a second cluster when script begins.
-func runSecondClusterScenario(
-	t *testing.T, firstSeed uint64, serverCount int, script func(s *Simulation, founders []*server),
-) map[string]int {
+// runEmptiedServersScenario grows a cluster of three to serverCount. The three then restart empty, and are still cut
+// off from the other servers when script begins.
+func runEmptiedServersScenario(
+	t *testing.T, firstSeed uint64, serverCount int, script func(s *Simulation, emptied []*server),
+) {
 	seed := findSeedFrom(firstSeed, func(s *Simulation) bool { return len(s.servers) == 3 && len(s.zones) == 1 })
 	result, err := runScript(seed, getLog(), func(s *Simulation) {
-		founders := s.servers
+		emptied := s.servers
 		s.runFor(2 * time.Second)
-		for _, founder := range founders {
-			s.crashServer(founder, true)
-			founder.config.Zone = "founders"
-			s.startServer(founder)
+		for _, server := range emptied {
+			s.crashServer(server, true)
+			server.config.Zone = "initial"
+			s.startServer(server)
 		}
 		for len(s.servers) < serverCount {
 			s.zones = []string{fmt.Sprint("added-", len(s.servers)%2)}
@@ -36,60 +36,43 @@ func runSecondClusterScenario(
 			return s.findUnfinishedChange() == "" && s.areReplicasCurrent()
 		}
 		if !s.runUntil(time.Minute, isSpread) {
-			fail("no progress: the founders keep a majority of a shard")
+			fail("no progress: the initial servers keep a majority of a shard")
 		}
-		for _, founder := range founders {
-			s.crashServer(founder, true)
-			founder.disk = s.newDisk()
-			for _, other := range s.listOtherServers(founders...) {
-				s.isCut[other.id][founder.id], s.isCut[founder.id][other.id] = true, true
+		for _, server := range emptied {
+			s.crashServer(server, true)
+			server.disk = s.newDisk()
+			for _, other := range s.listOtherServers(emptied...) {
+				s.isCut[other.id][server.id], s.isCut[server.id][other.id] = true, true
 			}
 		}
-		for _, founder := range founders {
-			s.startServer(founder)
+		for _, server := range emptied {
+			s.startServer(server)
 		}
-		s.runFor(time.Second)
-		for _, founder := range founders {
-			require.True(t, founder.host.isInSecondCluster())
+		s.runFor(10 * time.Second)
+		for _, server := range emptied {
+			require.Nil(t, server.host.core.GetMap())
 		}
-		script(s, founders)
+		script(s, emptied)
 	})
 	require.NoError(t, err)
 	require.Zero(t, result.Counts["new epoch"])
-	return result.Counts
 }
 
-func TestMembership_EmptiedFoundersRejoinInAnyOrder(t *testing.T) {
+func TestMembership_EmptiedInitialServersRejoinInAnyOrder(t *testing.T) {
 	for index := range 4 {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			t.Parallel()
-			script := func(s *Simulation, founders []*server) {
-				for _, other := range s.listOtherServers(founders...) {
-					for _, founder := range founders {
-						s.schedule(s.drawDuration(0, 3*time.Second), func() { s.isCut[other.id][founder.id] = false })
+			script := func(s *Simulation, emptied []*server) {
+				for _, other := range s.listOtherServers(emptied...) {
+					for _, server := range emptied {
+						s.schedule(s.drawDuration(0, 3*time.Second), func() { s.isCut[other.id][server.id] = false })
 					}
 				}
 				s.runFor(s.drawDuration(0, 3*time.Second))
-				s.crashOne(drawElement(s, founders))
+				s.crashOne(drawElement(s, emptied))
 				s.runFor(4 * time.Second)
 			}
-			counts := runSecondClusterScenario(t, firstMembershipSeed+100*uint64(index), 5+index%2*2, script)
-			require.GreaterOrEqual(t, counts["rejoined server"], 3)
+			runEmptiedServersScenario(t, firstMembershipSeed+100*uint64(index), 5+index%2*2, script)
 		})
 	}
-}
-
-func TestMembership_NoServerLeavesASecondClusterWhileOneHoldsARun(t *testing.T) {
-	t.Parallel()
-	runSecondClusterScenario(t, firstMembershipSeed, 5, func(s *Simulation, founders []*server) {
-		founders[2].host.holdsRun = true
-		s.isCut[4][1] = false
-		s.runFor(4 * time.Second)
-		for _, founder := range founders {
-			if !founder.host.isInSecondCluster() || founder.host.state.Refusal == nil {
-				fail("superseded cluster: node %d has left its run, or still serves it", founder.id)
-			}
-		}
-		founders[2].host.holdsRun = false
-	})
 }

@@ -212,14 +212,6 @@ var plantedCoreBugs = []plantedBug{
 		"report != nil && !hasReplica", "!hasReplica", "lost entry",
 	},
 	{
-		"membership: founders ignore the older cluster", "storage/placement/identity.go",
-		"if !newer.GetIsFounder() ||", "if true ||", "no progress",
-	},
-	{
-		"membership: rejoin despite a peer's run", "storage/placement/identity.go",
-		"holdsRun = holdsRun || c.reports[id].GetHoldsRun()", "", "superseded cluster",
-	},
-	{
 		"membership: no healing", "storage/placement/planner.go",
 		" p.healShard,", "", "no progress",
 	},

@@ -16,7 +16,7 @@ import (
 const (
 	serverListPath = "/v1/cluster/servers"
 	// clusterChoiceDelay is how long after the first answer a request waits for the other given addresses, which may
-	// belong to an older cluster.
+	// belong to another cluster.
 	clusterChoiceDelay = 250 * time.Millisecond
 	// listWait is how long a server holds a request for an unchanged list. It is below singleAttemptTimeout.
 	listWait          = time.Second

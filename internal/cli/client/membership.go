@@ -46,6 +46,11 @@ func fetchFromEach[Response any](ctx context.Context, client *Client, servers []
 	return responses
 }
 
+// InitCluster creates a cluster unless the servers belong to one.
+func (client *Client) InitCluster(ctx context.Context) (*api.InitResult, error) {
+	return requestJSON[api.InitResult](ctx, client, request{method: http.MethodPost, path: "/v1/cluster/init"})
+}
+
 // ChangeMembership returns once the change is saved. Replicas move afterwards.
 func (client *Client) ChangeMembership(
 	ctx context.Context, change api.MembershipChange,

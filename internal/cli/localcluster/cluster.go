@@ -3,11 +3,13 @@
 package localcluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -103,7 +105,11 @@ func (cluster *Cluster) startProcesses(ctx context.Context) (err error) {
 		tokenFlag := "--token-file=" + filepath.Join(cluster.directory.path, tokenName)
 		config.SecurityFlags = append([]string{tokenFlag}, config.SecurityFlags...)
 	}
-	if err := cluster.startServers(); err != nil {
+	layout, err := cluster.directory.resolveLayout(config.ServerCount, config.ShardCount)
+	if err != nil {
+		return err
+	}
+	if err := cluster.startServers(layout); err != nil {
 		return err
 	}
 	if err := cluster.StartStubs(ctx, config.StubCount, config.Stub); err != nil {
@@ -112,17 +118,33 @@ func (cluster *Cluster) startProcesses(ctx context.Context) (err error) {
 	if err := cluster.waitUntilListening(ctx, cluster.Servers); err != nil {
 		return err
 	}
+	if err := cluster.initCluster(ctx, layout); err != nil {
+		return err
+	}
 	if err := cluster.directory.publishServers(cluster.GetServerAddresses()); err != nil {
 		return err
 	}
 	return cluster.StartWorkers(ctx, config.WorkerCount, config.SlotCount)
 }
 
-func (cluster *Cluster) startServers() error {
-	layout, err := cluster.directory.resolveLayout(cluster.config.ServerCount, cluster.config.ShardCount)
-	if err != nil {
-		return err
+// initCluster creates the cluster of a new directory. In any other, empty servers mean that data is missing.
+func (cluster *Cluster) initCluster(ctx context.Context, layout layout) error {
+	if !layout.NeedsInit {
+		return nil
 	}
+	ctx = cluster.WatchFailure(ctx)
+	arguments := slices.Concat([]string{"cluster", "init", "--servers", cluster.Servers[0].Address},
+		cluster.config.SecurityFlags)
+	command := exec.CommandContext(ctx, cluster.config.Binary, arguments...)
+	cluster.pipe.connect(command)
+	if output, err := command.CombinedOutput(); err != nil {
+		return cmp.Or(context.Cause(ctx), fmt.Errorf("outstep cluster init: %w: %s", err, bytes.TrimSpace(output)))
+	}
+	layout.NeedsInit = false
+	return cluster.directory.saveLayout(layout)
+}
+
+func (cluster *Cluster) startServers(layout layout) (err error) {
 	endpoints, peers := make([]endpoint, layout.ServerCount), make([]string, layout.ServerCount)
 	for index := range endpoints {
 		if index == 0 {

@@ -19,10 +19,13 @@ import (
 // brokenIDsVariable lists the ids of the fake servers that exit at once.
 const brokenIDsVariable = "OUTSTEP_TEST_BROKEN_IDS"
 
-// TestMain makes a child of the test binary a fake server, which only listens.
+// TestMain makes a child of the test binary a fake server, which only listens, or a command that succeeds.
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) == "" {
 		os.Exit(m.Run())
+	}
+	if slices.Contains(os.Args, "init") {
+		return
 	}
 	ExitWithParent()
 	getFlag := func(name string) string { return os.Args[slices.Index(os.Args, name)+1] }

@@ -47,6 +47,8 @@ type layout struct {
 	Format      int `json:"format"`
 	ServerCount int `json:"servers"`
 	ShardCount  int `json:"shards"`
+	// NeedsInit holds from the creation of the directory until its cluster exists, which precedes any other use.
+	NeedsInit bool `json:"needs_init,omitzero"`
 }
 
 // directory is a data directory that this process owns.
@@ -104,10 +106,8 @@ func (directory *directory) resolveLayout(serverCount, shardCount int) (layout, 
 	path := filepath.Join(directory.path, layoutName)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		created := layout{layoutFormat, cmp.Or(serverCount, defaultServerCount), cmp.Or(shardCount, 1)}
-		return created, atomicfile.Write(path, 0o600, func(file *os.File) error {
-			return json.MarshalWrite(file, created)
-		})
+		created := layout{layoutFormat, cmp.Or(serverCount, defaultServerCount), cmp.Or(shardCount, 1), true}
+		return created, directory.saveLayout(created)
 	}
 	var saved layout
 	if err == nil {
@@ -128,6 +128,12 @@ func (directory *directory) resolveLayout(serverCount, shardCount int) (layout, 
 			directory.path, saved.ServerCount, saved.ShardCount)
 	}
 	return saved, nil
+}
+
+func (directory *directory) saveLayout(saved layout) error {
+	return atomicfile.Write(filepath.Join(directory.path, layoutName), 0o600, func(file *os.File) error {
+		return json.MarshalWrite(file, saved)
+	})
 }
 
 // publishServers lets other commands attach. The file is renamed into place

@@ -41,6 +41,14 @@ type ServerList struct {
 	FormerAddresses []string `json:"former_addresses"`
 }
 
+// InitResult is the response to POST /v1/cluster/init.
+type InitResult struct {
+	// IsCreated is false if the cluster existed before the request.
+	IsCreated bool     `json:"created"`
+	ClusterID uint64   `json:"cluster_id,string"`
+	ServerIDs []uint64 `json:"servers"`
+}
+
 // MembershipChange is the body of POST /v1/cluster/membership.
 type MembershipChange struct {
 	Added             []ServerAddress `json:"add"`

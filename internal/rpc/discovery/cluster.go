@@ -85,27 +85,17 @@ func (directory *Directory) countAnswers(clusterID uint64) (count int) {
 	return count
 }
 
-// isReplacedBy holds in two cases, and in both the other cluster has had every address of the chosen one. Either the
-// chosen cluster is gone, because all of its servers were emptied, or it consists of emptied servers of the other.
+// isReplacedBy reports whether the chosen cluster is gone, and an operator has created the other at all its addresses.
 //
 // A cluster that has only some of those addresses never replaces the chosen one, however long that is unreachable. It
 // would refuse the results that a worker holds, and tell a command that its run does not exist.
 func (directory *Directory) isReplacedBy(other *api.ServerList) bool {
-	return isOlder(other, directory.newest) ||
-		directory.countAnswers(directory.clusterID) == 0 && hasAllAddresses(other, directory.newest)
+	return directory.countAnswers(directory.clusterID) == 0 && hasAllAddresses(other, directory.newest)
 }
 
 // isOutnumberedBy corrects a first answer that came from a server with the wrong data directory.
 func (directory *Directory) isOutnumberedBy(other *api.ServerList) bool {
-	return directory.countAnswers(other.ClusterID) > directory.countAnswers(directory.clusterID) &&
-		!slices.ContainsFunc(directory.listGivenAnswers(), func(list *api.ServerList) bool {
-			return list.ClusterID == directory.clusterID && isOlder(list, other)
-		})
-}
-
-// isOlder reports whether the cluster of older has had every server of newer, and still runs on another.
-func isOlder(older, newer *api.ServerList) bool {
-	return len(newer.Servers) > 0 && hasAllAddresses(older, newer) && findAddress(newer, older.ServerID) == ""
+	return directory.countAnswers(other.ClusterID) > directory.countAnswers(directory.clusterID)
 }
 
 // hasAllAddresses reports whether the address of each server of other is a current or former address of list.

@@ -49,23 +49,15 @@ func TestARecreatedClusterIsAdoptedThroughAGivenAddressOnceTheChosenOneIsGone(t 
 
 func TestANewProcessChoosesTheSameClusterInAnyOrderOfAnswers(t *testing.T) {
 	addresses := []string{"a:1", "b:1", "c:1"}
-	successor := buildList(3, 9, "", "", "c:1")
-	successor.FormerAddresses = addresses[:2]
-	first, second := buildOtherList(1, "a:1", "b:1"), buildOtherList(2, "a:1", "b:1")
-	for name, lists := range map[string][]*api.ServerList{
-		"emptied members":         {first, second, buildList(3, 9, addresses...)},
-		"emptied removed servers": {first, second, successor},
-		"wrong data directory": {
-			buildList(1, 1, addresses...), buildList(2, 1, addresses...), buildOtherList(3, "a:1", "b:1", "c:1", "d:1"),
-		},
-	} {
-		for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {2, 0, 1}} {
-			directory := NewDirectory(addresses, transport.Security{})
-			for _, index := range order {
-				directory.AddList(addresses[index], lists[index])
-			}
-			require.EqualValues(t, testClusterID, directory.GetClusterID(), "%s in the order %v", name, order)
+	lists := []*api.ServerList{
+		buildList(1, 1, addresses...), buildList(2, 1, addresses...), buildOtherList(3, "a:1", "b:1", "c:1", "d:1"),
+	}
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {2, 0, 1}} {
+		directory := NewDirectory(addresses, transport.Security{})
+		for _, index := range order {
+			directory.AddList(addresses[index], lists[index])
 		}
+		require.EqualValues(t, testClusterID, directory.GetClusterID(), "in the order %v", order)
 	}
 }
 

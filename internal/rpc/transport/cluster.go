@@ -10,7 +10,7 @@ import (
 )
 
 // ClusterKey is the gRPC and HTTP header in which a caller names its cluster by the decimal id. Node ids and addresses
-// do not identify a cluster, because servers that restart on empty disks can create another one with the same values.
+// do not identify a cluster, because an operator can create another one with the same values.
 const ClusterKey = "outstep-cluster"
 
 // Identity is the current role of a server, against which it checks each request.
@@ -20,8 +20,8 @@ type Identity struct {
 	ClusterID uint64
 	// Refusal, unless nil, is the reason why the server has stopped serving its cluster.
 	Refusal error
-	// EarlierServerIDs has the servers of another cluster, of which this one may be the emptied founders.
-	EarlierServerIDs []uint64
+	// IsEmpty holds until the server has joined a cluster, even one whose id is not yet known.
+	IsEmpty bool
 }
 
 // CheckCluster returns an error unless the server may answer a request whose ClusterKey header has the value

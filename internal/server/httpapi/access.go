@@ -39,6 +39,10 @@ func (handler *handler) checkCluster(writer http.ResponseWriter, request *http.R
 	if err := identity.CheckCluster(request.Header.Get(transport.ClusterKey)); err != nil {
 		return newError(api.CodeUnavailable, "%v", err)
 	}
+	if path := request.URL.Path; identity.IsEmpty && path != "/v1/cluster/init" && path != "/v1/cluster/servers" {
+		return newError(api.CodeUnavailable, "server %d has an empty data directory and has not joined a cluster; "+
+			"only if the cluster is new, run `outstep cluster init`", identity.NodeID)
+	}
 	if identity.ClusterID != 0 {
 		writer.Header().Set(transport.ClusterKey, transport.FormatClusterID(identity.ClusterID))
 	}

@@ -67,7 +67,7 @@ func (handler *handler) bindControl(serve serveRunFunc) serveFunc {
 				return newError(api.CodeInvalidArgument, "cannot read the request body: %v", err)
 			}
 		}
-		return handler.bindRunLookup(serve, false)(writer, request)
+		return handler.bindRun(serve)(writer, request)
 	}
 }
 

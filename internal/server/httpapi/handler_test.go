@@ -149,6 +149,7 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 		api.StepStatus{},
 		api.Submission{}, api.AgentList{}, api.Explanation{}, api.Map{}, api.Cluster{}, api.Node{}, api.Shard{},
 		api.Rewind{}, api.ScanRequest{}, api.ServerAddress{}, api.ServerList{}, api.MembershipChange{},
+		api.InitResult{},
 		api.MembershipResult{}, api.RecoveryRequest{}, api.Recovery{}, api.ClusterHealth{}, api.ServerHealth{},
 		api.ShardHealth{}, api.OutputList{}, api.OutputEntry{}, api.Failure{},
 		api.ScrubRequest{}, api.ScrubProgress{}, api.CorruptReplica{},

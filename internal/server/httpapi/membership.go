@@ -17,6 +17,7 @@ import (
 	"outstep/internal/rpc/discovery"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/server/health"
+	"outstep/internal/storage/placement"
 )
 
 // addressPattern admits nothing that a URL would read as a user, a path or a query. Its group is the port.
@@ -54,6 +55,20 @@ func (handler *handler) serveClusterHealth(writer http.ResponseWriter, request *
 		return err
 	}
 	return writeJSON(writer, assessment)
+}
+
+func (handler *handler) serveInit(writer http.ResponseWriter, request *http.Request) error {
+	if transport.HasClientDisconnected(request.Context()) {
+		return errClientDisconnected
+	}
+	response, err := handler.Cluster.InitCluster(request.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, api.InitResult{
+		IsCreated: response.IsCreated, ClusterID: response.Map.GetClusterId(),
+		ServerIDs: placement.ListMemberIDs(response.Map),
+	})
 }
 
 func (handler *handler) serveMembershipChange(writer http.ResponseWriter, request *http.Request) error {

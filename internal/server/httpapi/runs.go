@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -32,13 +31,8 @@ var runActions = map[string]pb.RunAction{
 
 type serveRunFunc func(http.ResponseWriter, *http.Request, *pb.Run) error
 
-// bindRun resolves the path value "run" and the optional query parameter "uid", for a route that reads a run's content.
+// bindRun resolves the path value "run" and the optional query parameter "uid".
 func (handler *handler) bindRun(serve serveRunFunc) serveFunc {
-	return handler.bindRunLookup(serve, true)
-}
-
-// bindRunLookup is bindRun. Without readsContent, a client may use the route to ask whether its run exists yet.
-func (handler *handler) bindRunLookup(serve serveRunFunc, readsContent bool) serveFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		name := request.PathValue("run")
 		if err := settings.ValidateRunName(name); err != nil {
@@ -46,44 +40,15 @@ func (handler *handler) bindRunLookup(serve serveRunFunc, readsContent bool) ser
 		}
 		run, err := handler.findRun(request, name)
 		uid := request.URL.Query().Get("uid")
-		if (readsContent || uid != "") && mayBeSecondCluster(request, err) {
-			return newError(api.CodeUnavailable, "this cluster has never held a run; if run %q was submitted, "+
-				"these servers have restarted on empty disks, and wait for the other servers of its cluster", name)
-		}
 		if err == nil && uid != "" && uid != getUID(run).String() {
 			err = status.Errorf(codes.NotFound,
 				"run %q with uid %.20q was deleted; the id now belongs to another submission", name, uid)
 		}
 		if err != nil {
-			return handler.qualifyNotFound(request, name, err)
+			return err
 		}
 		return serve(writer, request, run)
 	}
-}
-
-// qualifyNotFound returns lookupErr, unless that denies a run which the cluster of EarlierServerIDs may have.
-func (handler *handler) qualifyNotFound(request *http.Request, name string, lookupErr error) error {
-	identity := handler.GetIdentity()
-	if status.Code(lookupErr) != codes.NotFound || len(identity.EarlierServerIDs) == 0 {
-		return lookupErr
-	}
-	message := fmt.Sprintf("the requested run %q does not exist in this cluster, which may consist of emptied "+
-		"servers of another; ask servers %v of that one", name, identity.EarlierServerIDs)
-	if request.Header.Get(transport.ClusterKey) != "" {
-		return newError(api.CodeNotFound, "%s", message)
-	}
-	return newError(api.CodeUnavailable, "%s, or send Outstep-Cluster: %d. If that cluster is abandoned, "+
-		"pass those ids to `outstep cluster decommission`", message, identity.ClusterID)
-}
-
-// mayBeSecondCluster reports whether a lookup has failed in a cluster that cannot rule out that its servers were
-// emptied and still belong to the run's. A submission or the ClusterKey header shows that a client means this one.
-func mayBeSecondCluster(request *http.Request, lookupErr error) bool {
-	return request.Header.Get(transport.ClusterKey) == "" &&
-		slices.ContainsFunc(status.Convert(lookupErr).Details(), func(detail any) bool {
-			_, isUnused := detail.(*pb.UnusedCatalog)
-			return isUnused
-		})
 }
 
 func getUID(run *pb.Run) world.RunUID { return world.RunUID(run.GetUid()) }

@@ -25,6 +25,11 @@ func (cluster *Cluster) GetHealth(ctx context.Context) (*pb.ClusterHealth, error
 	return cluster.getOwnClusterService().GetClusterHealth(ctx, &emptypb.Empty{})
 }
 
+// InitCluster creates a cluster unless this server belongs to one.
+func (cluster *Cluster) InitCluster(ctx context.Context) (*pb.InitResponse, error) {
+	return cluster.getOwnClusterService().InitCluster(ctx, &emptypb.Empty{})
+}
+
 // ChangeMembership makes one attempt through the leader of shard 0, and returns a map that includes the change.
 func (cluster *Cluster) ChangeMembership(ctx context.Context, change *pb.MembershipChange) (*pb.ClusterMap, error) {
 	ctx, cancel := context.WithTimeout(ctx, unavailableTimeout)

@@ -1,9 +1,7 @@
 package shardserver
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -103,23 +101,10 @@ func (server *server) ListRuns(ctx context.Context, _ *emptypb.Empty) (*pb.ListR
 func (server *server) GetRun(ctx context.Context, request *pb.GetRunRequest) (run *pb.Run, err error) {
 	err = server.readLinearizable(ctx, catalogShard, func(local *store.Store) error {
 		run, err = local.GetRun(request.GetName())
-		if errors.Is(err, store.ErrRunNotFound) {
-			return markUnusedCatalog(local, err)
-		}
 		return err
 	})
 	removeWorkerAccounts(run)
 	return run, err
-}
-
-// markUnusedCatalog adds the detail pb.UnusedCatalog to notFound if that applies.
-func markUnusedCatalog(local *store.Store, notFound error) error {
-	if isUsed, err := local.HasUsedCatalog(); isUsed || err != nil {
-		return cmp.Or(err, notFound)
-	}
-	marked, err := status.Newf(codes.NotFound, "%v; this cluster has never held a run", notFound).
-		WithDetails(&pb.UnusedCatalog{})
-	return cmp.Or(err, marked.Err())
 }
 
 // removeWorkerAccounts removes the part of each ledger that grows with the workers. Only a coordinator needs it.

@@ -17,7 +17,7 @@ const (
 )
 
 func (server *server) WatchRouting(evidence *pb.ClusterEvidence, stream rpc.ShardService_WatchRoutingServer) error {
-	server.host.HandleEvidence(stream.Context(), evidence)
+	server.host.HandleEvidence(evidence)
 	var sent *pb.Routing
 	var ticks <-chan time.Time
 	witnessSlots := server.witnessSlots

@@ -34,7 +34,7 @@ func (c *Core) ProposeMap(
 	next := newSuccessor(c.clusterMap)
 	if change == nil {
 		newPlanner(c, next).planChanges()
-	} else if err := applyChange(next, change, c.earlierServerIDs); err != nil {
+	} else if err := applyChange(next, change); err != nil {
 		return nil, err
 	}
 	if CompareMaps(stored, c.clusterMap) == 0 && proto.Equal(next, newSuccessor(c.clusterMap)) {
@@ -47,8 +47,7 @@ func (c *Core) ProposeMap(
 	return next, nil
 }
 
-// applyChange also decommissions any of earlierServerIDs. Only the operator can know that their cluster is abandoned.
-func applyChange(next *pb.ClusterMap, change *pb.MembershipChange, earlierServerIDs []uint64) error {
+func applyChange(next *pb.ClusterMap, change *pb.MembershipChange) error {
 	if change.ExpectedRequestCount != nil {
 		if *change.ExpectedRequestCount != next.RequestCount {
 			return ErrConflict
@@ -63,10 +62,6 @@ func applyChange(next *pb.ClusterMap, change *pb.MembershipChange, earlierServer
 	needsServers := change.ReplicaCount != 0 && change.ReplicaCount != next.ReplicaCount
 	for _, id := range change.DecommissionedIds {
 		switch server := findServer(next, id); {
-		case server == nil && slices.Contains(earlierServerIDs, id):
-			if err := insertServer(next, &pb.Server{Id: id, State: pb.ServerState_SERVER_STATE_REMOVED}); err != nil {
-				return err
-			}
 		case server == nil:
 			return fmt.Errorf("node %d %w", id, ErrNotMember)
 		case isActive(server):

@@ -16,7 +16,7 @@ import (
 
 const testHealingDelay = 10 * time.Second
 
-var lastClusterID atomic.Uint64
+var lastBootID atomic.Uint64
 
 // testCluster runs Cores in virtual time, over a model of each shard's Raft group.
 type testCluster struct {
@@ -65,7 +65,7 @@ func listNodeIDs(count int) (ids []uint64) {
 	return ids
 }
 
-func startCluster(t *testing.T, nodeCount, shardCount, replicaCount int, zones ...string) *testCluster {
+func startEmptyServers(t *testing.T, nodeCount, shardCount, replicaCount int, zones ...string) *testCluster {
 	c := &testCluster{t: t, nodes: map[uint64]*testNode{}, isCut: func(_, _ uint64) bool { return false }}
 	c.config = Config{
 		Addresses: listAddresses(listNodeIDs(nodeCount)...), ShardCount: shardCount, ReplicaCount: replicaCount,
@@ -80,8 +80,29 @@ func startCluster(t *testing.T, nodeCount, shardCount, replicaCount int, zones .
 		}
 		c.startNodes(id)
 	}
+	c.advanceTime(UpdateInterval)
+	return c
+}
+
+func startCluster(t *testing.T, nodeCount, shardCount, replicaCount int, zones ...string) *testCluster {
+	c := startEmptyServers(t, nodeCount, shardCount, replicaCount, zones...)
+	require.NoError(t, c.initCluster())
 	c.advanceTime(stableUptime)
 	return c
+}
+
+// startGrownCluster returns a cluster that nodes 1 to 3 have created, and to which addedID was added.
+func startGrownCluster(t *testing.T, addedID uint64) *testCluster {
+	c := startCluster(t, 3, 1, 0)
+	c.addNodes(addedID)
+	c.advanceTime(2 * time.Second)
+	return c
+}
+
+func (c *testCluster) initCluster() error {
+	first, err := c.nodes[1].core.BuildFirstMap()
+	c.nodes[1].core.AdoptMap(first)
+	return err
 }
 
 func (c *testCluster) createNode(id uint64) *testNode {
@@ -95,7 +116,7 @@ func (c *testCluster) createNode(id uint64) *testNode {
 
 func (c *testCluster) startNodes(ids ...uint64) {
 	for _, id := range ids {
-		c.nodes[id].config.NewClusterID = lastClusterID.Add(1)
+		c.nodes[id].config.BootID = lastBootID.Add(1)
 		core, err := New(c.nodes[id].config, c.nodes[id].record)
 		require.NoError(c.t, err)
 		c.nodes[id].core, c.nodes[id].state = core, core.Update(Input{})
@@ -172,9 +193,8 @@ func (c *testCluster) updateNode(id uint64, ids []uint64) {
 	node.state = node.core.Update(input)
 	report := node.state.Report
 	node.record = &pb.NodeRecord{
-		NodeId: id, Map: report.Map, BootstrappedShards: report.BootstrappedShards, IsFounder: report.IsFounder,
-		RelocatedSurvivorIds: report.RelocatedSurvivorIds, EarlierServerIds: report.EarlierServerIds,
-		CopyRecoveryIds: report.CopyRecoveryIds,
+		NodeId: id, Map: report.Map, BootstrappedShards: report.BootstrappedShards,
+		RelocatedSurvivorIds: report.RelocatedSurvivorIds, CopyRecoveryIds: report.CopyRecoveryIds,
 	}
 }
 

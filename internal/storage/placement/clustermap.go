@@ -128,6 +128,14 @@ func listMembers(clusterMap *pb.ClusterMap) []*pb.Server {
 	return slices.DeleteFunc(slices.Clone(clusterMap.GetServers()), isRemoved)
 }
 
+// ListMemberIDs returns the servers that are not removed, in ascending order.
+func ListMemberIDs(clusterMap *pb.ClusterMap) (ids []uint64) {
+	for _, server := range listMembers(clusterMap) {
+		ids = append(ids, server.Id)
+	}
+	return ids
+}
+
 func listFormerAddresses(clusterMap *pb.ClusterMap) (addresses []string) {
 	for _, server := range clusterMap.GetServers() {
 		if isRemoved(server) && server.Address != "" {

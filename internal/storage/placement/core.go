@@ -42,16 +42,11 @@ type Config struct {
 	Zone         string
 	// HealingDelay is the downtime after which a server's replicas are rebuilt elsewhere. 0 means never.
 	HealingDelay time.Duration
-	// FoundingDelay is how long a server waits before it creates a cluster, or founds an epoch of an existing shard.
-	// Meanwhile members that are neither in Addresses nor in its map can reach it.
+	// FoundingDelay is how long after its start a server waits before it founds an epoch of an existing shard.
+	// Meanwhile workers, and members that are neither in Addresses nor in its map, can reach it.
 	FoundingDelay time.Duration
-	// HasReplicas keeps the server from creating a cluster. Its replicas belong to one, even if the map is lost.
-	HasReplicas bool
-	// NewClusterID is random, not 0, and new at each start. It identifies this server's foundings and recoveries.
-	NewClusterID uint64
-	// LeftClusterID, unless 0, is the cluster that this process has left with ErrRejoin. It neither joins that cluster
-	// again, through a server that has yet to leave, nor creates another.
-	LeftClusterID uint64
+	// BootID is random, not 0, and new at each start. It identifies a cluster that this server creates or recovers.
+	BootID uint64
 	// LoopbackID is as in pb.Routing.
 	LoopbackID uint64
 }
@@ -66,8 +61,6 @@ type Input struct {
 	DiskDelays                    DiskDelays
 	// MaxReplicaCount is the number of replicas for which the server has file descriptors.
 	MaxReplicaCount int
-	// HoldsRun tells whether a local replica stores a run. It is needed only while State.OlderCluster is set.
-	HoldsRun bool
 	// CorruptionCount is as in pb.ServerReport.
 	CorruptionCount uint64
 }
@@ -90,11 +83,9 @@ type State struct {
 	Addresses map[uint64]string
 	// RemovedAddresses has the removed servers to which this one sends its report, for their HandleRemovalNotice.
 	RemovedAddresses map[uint64]string
-	// OlderCluster, unless nil, has recently contacted a founder of this cluster.
-	OlderCluster *pb.OlderCluster
 	// MayLackReplicas holds from a start on an empty directory until no shard misses what that may have stored.
 	MayLackReplicas bool
-	// Refusal, unless nil, is the answer to every request, because OlderCluster supersedes this one.
+	// Refusal, unless nil, is the answer to every request, because a recovery may have removed this server.
 	Refusal error
 	// RequiredShards lists the replicas to create, unless they exist. A replica is deleted only when its own status
 	// has IsRemoved, because the map may be stale.
@@ -117,13 +108,9 @@ type Core struct {
 	clusterMap         *pb.ClusterMap
 	bootstrappedShards []int32
 	stopCause          error
-	// isFounder is as in pb.NodeRecord.
-	isFounder    bool
-	supersession supersession
-	evidence     workerEvidence
-	// earlierServerIDs is as in pb.NodeRecord, and mayLackReplicas as in State.
-	earlierServerIDs []uint64
-	mayLackReplicas  bool
+	evidence           workerEvidence
+	// mayLackReplicas is as in State.
+	mayLackReplicas bool
 
 	relocatedRecovery relocatedRecovery
 	// copyRecoveryIDs is as in pb.NodeRecord.
@@ -147,11 +134,8 @@ func New(config Config, record *pb.NodeRecord) (*Core, error) {
 			ShardCount: int32(config.ShardCount), ReplicaCount: int32(config.ReplicaCount),
 		},
 		clusterMap: record.GetMap(), bootstrappedShards: record.GetBootstrappedShards(),
-		isFounder: record.GetIsFounder(), reports: map[uint64]*pb.NodeReport{},
-		outsiders: map[uint64]outsiderContact{},
-		evidence:  newWorkerEvidence(),
-
-		earlierServerIDs: record.GetEarlierServerIds(), mayLackReplicas: record.GetMap() == nil,
+		reports: map[uint64]*pb.NodeReport{}, outsiders: map[uint64]outsiderContact{},
+		evidence: newWorkerEvidence(), mayLackReplicas: record.GetMap() == nil,
 	}
 	c.relocatedRecovery.survivorIDs, c.copyRecoveryIDs = record.GetRelocatedSurvivorIds(), record.GetCopyRecoveryIds()
 	if c.clusterMap == nil && record.GetLayout() != nil {
@@ -182,12 +166,10 @@ func (c *Core) Update(input Input) *State {
 	// A process that was paused has not observed its peers meanwhile.
 	elapsed := min(input.Elapsed, 2*UpdateInterval)
 	c.uptime += elapsed
-	c.tryFoundCluster()
 	own := c.buildReport(input)
 	c.reports[c.config.NodeID], c.bootstrappedShards = own, own.BootstrappedShards
 	c.updateLiveness(elapsed)
 	c.updateReadiness(own, input.Replicas)
-	c.updateEarlierServers(own)
 	c.dropObsoleteEvidence()
 
 	state := &State{Report: own, Routing: c.buildRouting(), Addresses: c.listAddresses(), Err: c.stopCause}
@@ -196,7 +178,6 @@ func (c *Core) Update(input Input) *State {
 	state.ExpectedReplicaCount = max(len(state.Placements), c.getEvenShare())
 	state.RemovedAddresses = c.listRemovedAddresses()
 	state.MayLackReplicas = c.mayLackReplicas
-	c.updateSupersession(state, input.HoldsRun, elapsed)
 	c.applyRelocatedRecovery(state)
 	own.CopyRecoveryIds = c.copyRecoveryIDs
 	return state

@@ -54,37 +54,6 @@ func (c *Core) dropObsoleteEvidence() {
 	}
 }
 
-// listWitnessedServers returns the servers that workers of other clusters know, and that the command line lacks.
-func (c *Core) listWitnessedServers() (nodeIDs []uint64) {
-	for clusterID, knownIDs := range c.evidence.serverIDs {
-		if clusterID != c.clusterMap.GetClusterId() {
-			nodeIDs = sortUnion(nodeIDs, knownIDs)
-		}
-	}
-	return slices.DeleteFunc(nodeIDs, func(id uint64) bool { return slices.Contains(c.layout.NodeIds, id) })
-}
-
-// updateEarlierServers sets the EarlierServerIds of own, which has not been published yet. Those servers may hold the
-// cluster to which this one belonged before its disk was emptied. If the evidence comes too late to prevent a second
-// cluster, all its servers store the ids, so that they never deny a run which they may merely lack.
-func (c *Core) updateEarlierServers(own *pb.NodeReport) {
-	if c.clusterMap == nil {
-		own.EarlierServerIds = c.listWitnessedServers()
-		return
-	}
-	nodeIDs := sortUnion(c.earlierServerIDs, c.supersession.direct.GetNodeIds())
-	if c.isFounder {
-		nodeIDs = sortUnion(nodeIDs, c.listWitnessedServers())
-	}
-	for _, report := range c.reports {
-		if report.GetMap() != nil {
-			nodeIDs = sortUnion(nodeIDs, report.EarlierServerIds)
-		}
-	}
-	c.earlierServerIDs = slices.DeleteFunc(nodeIDs, func(id uint64) bool { return findServer(c.clusterMap, id) != nil })
-	own.EarlierServerIds = c.earlierServerIDs
-}
-
 // isRemovalWitnessed reports whether a worker has seen a map in which this member is removed. Workers know only the
 // addresses of removed servers, so an address that an earlier server had proves nothing.
 func (c *Core) isRemovalWitnessed(member *pb.Server) bool {

@@ -65,20 +65,6 @@ func TestAReportNamesTheUnreadyReplicasAndWhyTheyWait(t *testing.T) {
 	require.Equal(t, map[int32]string{1: waiting.WaitReason}, report.WaitReasons)
 }
 
-func TestEmptyServersCreateNoClusterIfAWorkerKnowsFurtherServers(t *testing.T) {
-	for _, serverCount := range []int{3, 4} {
-		c := startCluster(t, 3, 1, 3)
-		for id := range c.nodes {
-			c.nodes[id].record = nil
-			c.startNodes(id)
-		}
-		c.groups[0], c.stored = &testGroup{}, nil
-		c.nodes[1].core.HandleEvidence(&pb.ClusterEvidence{ClusterId: 77, ServerIds: listNodeIDs(serverCount)})
-		c.advanceTime(stableUptime)
-		require.Equal(t, serverCount == 3, c.nodes[1].core.GetMap() != nil)
-	}
-}
-
 func TestAWorkersEvidenceLastsUntilTheShardHasALeader(t *testing.T) {
 	c := startCluster(t, 3, 1, 3)
 	c.startNodes(1)

@@ -15,6 +15,8 @@ var (
 	ErrNotMember = errors.New("is not a member of the cluster")
 	// ErrRemoved refuses a server permanently. The refusal should carry the map, for the server's AdoptMap.
 	ErrRemoved = errors.New("was removed from the cluster")
+	// ErrOtherCluster refuses a server that is not at fault, and must keep running.
+	ErrOtherCluster = errors.New("belong to different clusters")
 )
 
 func newRemovalError(id uint64) error {
@@ -27,14 +29,12 @@ func newRemovalError(id uint64) error {
 func (c *Core) HandleReport(peerID uint64, report *pb.NodeReport) error {
 	c.ForgetReport(peerID)
 	c.recordOutsider(peerID, report)
-	if c.isFromOtherCluster(report) {
-		return c.handleOtherCluster(peerID, report)
+	if c.isFromOtherCluster(report) && IsMember(c.clusterMap, peerID) {
+		return fmt.Errorf("the data directory of node %d belongs to a different cluster than that of node %d; "+
+			"check --data-dir and --peers", peerID, c.config.NodeID)
 	}
-	if c.clusterMap == nil && (report.GetOlderCluster() != nil || c.hasLeftCluster(report.GetMap())) {
-		return c.newOtherClusterError(peerID) // This server waits for the older cluster.
-	}
-	if c.isRecoveredCopy(report.GetMap()) {
-		return c.newOtherClusterError(peerID)
+	if c.isFromOtherCluster(report) || c.isRecoveredCopy(report.GetMap()) {
+		return fmt.Errorf("nodes %d and %d %w", peerID, c.config.NodeID, ErrOtherCluster)
 	}
 	if err := c.checkSettings(peerID, report); err != nil {
 		return err
@@ -52,6 +52,46 @@ func (c *Core) HandleReport(peerID uint64, report *pb.NodeReport) error {
 	return nil
 }
 
+// isSameCluster treats an id of 0, which a migrated cluster has until its first committed map, as unknown.
+func isSameCluster(a, b *pb.ClusterMap) bool {
+	return (a.ClusterId == 0 || b.ClusterId == 0 || a.ClusterId == b.ClusterId) &&
+		proto.Equal(a.InitialLayout, b.InitialLayout)
+}
+
+func (c *Core) isFromOtherCluster(report *pb.NodeReport) bool {
+	return c.clusterMap != nil && report.GetMap() != nil && !isSameCluster(c.clusterMap, report.Map)
+}
+
+// HandleRemovalNotice takes the report of a server in whose map this node id is removed. An empty server ignores it,
+// since it serves nothing and may be meant for a new cluster.
+func (c *Core) HandleRemovalNotice(senderID uint64, report *pb.NodeReport) {
+	switch {
+	case c.clusterMap == nil || c.isFromOtherCluster(report):
+	case findServer(report.GetMap(), c.config.NodeID).GetMayServeOriginal():
+		c.recordRelocatedRecovery(report.Map)
+	case !c.isFromCopy(senderID, report):
+		c.AdoptMap(report.GetMap())
+	}
+}
+
+// listRemovedAddresses returns the targets of removal notices. Every member sends them, since any link may be broken.
+func (c *Core) listRemovedAddresses() map[uint64]string {
+	addresses := map[uint64]string{}
+	for _, server := range c.clusterMap.GetServers() {
+		if !isRemoved(server) || server.ReportedAddress == "" {
+			continue
+		}
+		address := server.Address
+		if !server.MayServeOriginal {
+			address = c.chooseAddress(server)
+		}
+		if address != "" {
+			addresses[server.Id] = address
+		}
+	}
+	return addresses
+}
+
 // GetReport returns a peer's valid report, or nil.
 func (c *Core) GetReport(peerID uint64) *pb.NodeReport { return c.reports[peerID] }
 
@@ -65,13 +105,10 @@ func (c *Core) GetMap() *pb.ClusterMap { return c.clusterMap }
 func (c *Core) AdoptMap(candidate *pb.ClusterMap) {
 	previous, self := c.clusterMap, findServer(candidate, c.config.NodeID)
 	if self == nil || CompareMaps(candidate, previous) <= 0 || len(candidate.Shards) != c.config.ShardCount ||
-		previous != nil && !isSameCluster(previous, candidate) || c.hasLeftCluster(candidate) {
+		previous != nil && !isSameCluster(previous, candidate) {
 		return
 	}
 	c.clusterMap = candidate
-	if previous == nil {
-		c.isFounder = candidate.Version == 0 && candidate.ClusterId != 0
-	}
 	switch {
 	case !isRemoved(self) || c.stopCause != nil:
 	case previous != nil && previous.RecoveryCount == candidate.RecoveryCount:
@@ -114,21 +151,4 @@ func checkLayout(clusterMap *pb.ClusterMap, nodeID uint64, layout *pb.ClusterLay
 			"omit the flag, which only applies to a new cluster", clusterMap.ReplicaCount, nodeID, layout.ReplicaCount)
 	}
 	return nil
-}
-
-// tryFoundCluster creates the first map once every initial peer reports that it has none either. Only the lowest
-// node id does, so there is one such map. Fewer peers than replicas can only join an existing cluster.
-func (c *Core) tryFoundCluster() {
-	if c.clusterMap != nil || c.config.NodeID != c.layout.NodeIds[0] || c.uptime < c.config.FoundingDelay ||
-		c.config.LeftClusterID != 0 || c.config.HasReplicas || len(c.listWitnessedServers()) > 0 ||
-		c.config.ReplicaCount > len(c.layout.NodeIds) {
-		return
-	}
-	for _, id := range c.layout.NodeIds {
-		if report := c.reports[id]; report == nil || report.Map != nil || len(report.EarlierServerIds) > 0 {
-			return
-		}
-	}
-	c.clusterMap = newInitialMap(resolveLayout(c.layout), c.getServerReport)
-	c.clusterMap.ClusterId, c.isFounder = c.config.NewClusterID, true
 }

@@ -28,24 +28,23 @@ func TestCore_MigratedClusterKeepsItsPlacementAlsoOnAnEmptyDisk(t *testing.T) {
 	require.EqualValues(t, 3, c.nodes[2].record.Map.ReplicaCount)
 	for id, node := range c.nodes {
 		require.Equal(t, c.groups[0].getStatus(id).GroupID, node.record.Map.ClusterId)
-		require.False(t, node.record.IsFounder)
 	}
 	for shard, expected := range [][]uint64{{1, 2, 3}, {4, 5, 1}, {2, 3, 4}, {5, 1, 2}} {
 		require.Equal(t, expected, c.stored.Shards[shard].NodeIds)
 	}
 }
 
-func TestCore_EmptyFoundersRejoinTheGrownCluster(t *testing.T) {
+func TestCore_EmptiedInitialServersRejoinTheGrownCluster(t *testing.T) {
 	c := startCluster(t, 3, 1, 0)
 	c.addNodes(4)
 	c.advanceTime(time.Second)
 	c.isCut = func(from, _ uint64) bool { return from == 4 }
 	for _, id := range listNodeIDs(3) {
-		c.createNode(id).config.FoundingDelay = time.Second
+		c.createNode(id)
 		c.startNodes(id)
 	}
 	c.groups[0] = &testGroup{}
-	c.advanceTime(time.Second - UpdateInterval)
+	c.advanceTime(time.Minute)
 	c.isCut = func(_, _ uint64) bool { return false }
 	c.advanceTime(time.Minute)
 	require.Len(t, c.nodes[1].state.Addresses, 4)
@@ -111,7 +110,7 @@ func TestCore_ACopiedClusterDoesNotPublishTheAddressesOfItsOriginal(t *testing.T
 }
 
 func TestFewerPeersThanReplicasJoinAClusterButCreateNone(t *testing.T) {
-	require.Nil(t, startCluster(t, 3, 1, 5).nodes[1].core.GetMap())
+	require.ErrorContains(t, startEmptyServers(t, 3, 1, 5).initCluster(), "5 replicas of each shard need")
 
 	c := startCluster(t, 5, 1, 5)
 	c.config.Addresses = listAddresses(1, 2)

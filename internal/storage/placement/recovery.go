@@ -8,8 +8,8 @@ import (
 	"outstep/internal/pb"
 )
 
-// ErrStarting asks for a retry of a request that depends on which servers are up.
-var ErrStarting = errors.New("this server has not joined the cluster, or has not had time to hear from its peers")
+// ErrPending asks for a retry of a request that depends on what the peers report.
+var ErrPending = errors.New("waiting for the servers")
 
 // RecoverCluster removes lost servers without shard 0, which may have no quorum. It returns the shards that have no
 // quorum. Their replicas then stop waiting for the lost nodes, and continue from the greatest surviving log.
@@ -26,7 +26,7 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 	}
 	next := newSuccessor(c.clusterMap)
 	next.RecoveryCount++
-	next.RecoveryId = c.config.NewClusterID + next.RecoveryCount
+	next.RecoveryId = c.config.BootID + next.RecoveryCount
 	for _, id := range request.LostIds {
 		if index, exists := slices.BinarySearchFunc(next.Servers, id, compareServerID); !exists {
 			next.Servers = slices.Insert(next.Servers, index, &pb.Server{Id: id, Address: c.config.Addresses[id]})
@@ -63,7 +63,7 @@ func (c *Core) checkLostServers(lostIDs []uint64) error {
 		return errors.New("no lost server was named")
 	}
 	if c.clusterMap == nil || c.uptime < stableUptime {
-		return ErrStarting
+		return fmt.Errorf("%w: node %d has not joined the cluster, or has just started", ErrPending, c.config.NodeID)
 	}
 	for _, id := range lostIDs {
 		if findServer(c.clusterMap, id) == nil && !slices.Contains(c.ListUnmappedIDs(), id) {

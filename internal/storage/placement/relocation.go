@@ -139,9 +139,12 @@ func (c *Core) applyRelocatedRecovery(state *State) {
 		}
 	}
 	state.Report.RelocatedSurvivorIds = recovery.survivorIDs
-	c.refuseRequests(state, fmt.Errorf("this server has stopped serving, because it %w by servers %v "+
+	// A table without a cluster id or a leader makes the workers leave.
+	emptyRoutes := slices.Repeat([]*pb.ShardRoute{{}}, c.config.ShardCount)
+	state.Routing = &pb.Routing{NodeId: c.config.NodeID, Shards: emptyRoutes}
+	state.Refusal = fmt.Errorf("this server has stopped serving, because it %w by servers %v "+
 		"at new addresses; switch it off, or if those are only a copy, first start one of their "+
-		"originals, if necessary on an empty data directory", ErrRemoved, recovery.survivorIDs))
+		"originals, if necessary on an empty data directory", ErrRemoved, recovery.survivorIDs)
 	if recovery.lastNoticeUptime-recovery.firstNoticeUptime >= originalTimeout &&
 		!slices.ContainsFunc(recovery.survivorIDs, c.isUp) {
 		state.Err = state.Refusal

@@ -45,7 +45,7 @@ func TestARelocatedRecoveryStopsARemovedServerOnlyWithoutTheOriginals(t *testing
 	original.ForgetReport(5)
 	require.NoError(t, original.Update(Input{}).Refusal)
 	c.stopNodes(1, 2)
-	c.advanceTime(olderClusterLifetime + UpdateInterval)
+	c.advanceTime(2*originalTimeout + UpdateInterval)
 	c.startNodes(3)
 	require.ErrorContains(t, c.nodes[3].state.Refusal, "servers [1 2]")
 	c.createNode(1)

@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -135,6 +136,9 @@ func (m *digestMachine) Checkpoint(directory string) (uint64, error) {
 // testCluster runs hosts in this process, with real sockets and directories.
 // Every start of a node listens on a new port.
 type testCluster struct {
+	// isInitialized holds once the first startAll has created the cluster.
+	isInitialized bool
+
 	t     testing.TB
 	nodes map[uint64]*testNode
 	// listeners maps the id of each running node to its net.Listener.
@@ -281,7 +285,6 @@ func (c *testCluster) tryStart(id uint64) error {
 	config.DialRemovedServer = func(_ context.Context, id uint64, _ string) (Connection, error) {
 		return config.GetConnection(id), nil
 	}
-	config.MayHaveRuns = func(*digestMachine) bool { return false }
 	config.OpenStateMachine = func(_ int, fs vfs.FS, directory string) (*digestMachine, error) {
 		return openDigestMachine(fs, directory)
 	}
@@ -331,6 +334,17 @@ func (c *testCluster) startAll() {
 			c.start(id)
 		}
 	}
+	if !c.isInitialized {
+		c.isInitialized = true
+		initCluster(c.t, c.nodes[2].host)
+	}
+}
+
+func initCluster[M statemachine.StateMachine](t testing.TB, host *Host[M]) {
+	require.Eventually(t, func() bool {
+		_, err := host.controller.InitCluster(context.Background(), &emptypb.Empty{})
+		return err == nil
+	}, testTimeout, time.Millisecond)
 }
 
 func (c *testCluster) waitForExit(id uint64) error {

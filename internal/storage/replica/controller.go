@@ -67,10 +67,8 @@ func (c *controller[M]) commitMap(ctx context.Context, change *pb.MembershipChan
 		current = core.GetMap()
 	})
 	switch {
-	case errors.Is(err, placement.ErrConflict):
-		return nil, status.Error(codes.Aborted, err.Error())
 	case err != nil:
-		return nil, status.Error(codes.InvalidArgument, err.Error())
+		return nil, convertRefusal(err)
 	case next == nil:
 		return current, nil
 	}
@@ -123,14 +121,23 @@ func (c *controller[M]) RecoverCluster(
 	_ context.Context, request *pb.RecoveryRequest,
 ) (response *pb.RecoveryResponse, err error) {
 	c.host.reporter.useCore(func(core *placement.Core) { response, err = core.RecoverCluster(request) })
-	switch {
-	case errors.Is(err, placement.ErrStarting):
-		return nil, status.Error(codes.Unavailable, err.Error())
-	case err != nil:
-		return nil, status.Error(codes.InvalidArgument, err.Error())
-	case !request.DryRun:
+	if err != nil {
+		return nil, convertRefusal(err)
+	}
+	if !request.DryRun {
 		slog.Warn("recovering from a lost majority", "lost_servers", request.LostIds, "shards", response.Shards)
 		c.host.reporter.isStale.Notify()
 	}
 	return response, nil
+}
+
+// convertRefusal returns the status for an error of placement.Core.
+func convertRefusal(err error) error {
+	switch {
+	case errors.Is(err, placement.ErrConflict):
+		return status.Error(codes.Aborted, err.Error())
+	case errors.Is(err, placement.ErrPending):
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return status.Error(codes.InvalidArgument, err.Error())
 }

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"context"
-
-	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/storage/placement"
 )
@@ -22,14 +19,9 @@ func (h *Host[M]) ListCommits() map[int32]*pb.LogPosition {
 }
 
 // HandleEvidence records what a worker remembers of its cluster.
-func (h *Host[M]) HandleEvidence(ctx context.Context, evidence *pb.ClusterEvidence) {
+func (h *Host[M]) HandleEvidence(evidence *pb.ClusterEvidence) {
 	if evidence.GetClusterId() == 0 {
 		return
-	}
-	for h.getState().Report.Map == nil && h.config.Tuning.isHeld("evidence") {
-		if !contexts.Sleep(ctx, maxReconnectDelay) {
-			return
-		}
 	}
 	h.reporter.useCore(func(core *placement.Core) { core.HandleEvidence(evidence) })
 	h.reporter.isStale.Notify()

@@ -2,7 +2,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,8 +65,6 @@ type Config[M statemachine.StateMachine] struct {
 	OpenStateMachine func(shard int, fs vfs.FS, directory string) (M, error)
 	// LoadClusterMap returns the map of the last pb.Command with put_cluster_map that machine has applied, or nil.
 	LoadClusterMap func(machine M) (*pb.ClusterMap, error)
-	// MayHaveRuns returns false if machine is known to store no run.
-	MayHaveRuns func(machine M) bool
 	// Limits applies to each local replica. By default they share a fixed budget.
 	Limits consensus.Limits
 	Tuning Tuning
@@ -79,19 +76,14 @@ type Tuning struct {
 	LogBudgetDivisor       uint64
 	TransferBytesPerSecond float64
 	// While HoldDirectory has a file hold-M-V, a shard with M members and V voters keeps its configuration.
-	// While it has a file hold-evidence, the server learns what workers remember only once it has joined a cluster.
 	HoldDirectory string
 }
 
 func (tuning Tuning) isChangeHeld(memberCount, voterCount int) bool {
-	return tuning.isHeld(fmt.Sprintf("%d-%d", memberCount, voterCount))
-}
-
-func (tuning Tuning) isHeld(name string) bool {
 	if tuning.HoldDirectory == "" {
 		return false
 	}
-	_, err := os.Stat(tuning.HoldDirectory + "/hold-" + name)
+	_, err := os.Stat(fmt.Sprintf("%s/hold-%d-%d", tuning.HoldDirectory, memberCount, voterCount))
 	return err == nil
 }
 
@@ -143,7 +135,7 @@ func Open[M statemachine.StateMachine](config Config[M]) (*Host[M], error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
-	config.NewClusterID = max(rand.Uint64(), 1)
+	config.BootID = max(rand.Uint64(), 1)
 	h := &Host[M]{config: config, transferLimiter: newTransferLimiter(config.Tuning.TransferBytesPerSecond)}
 	h.HasConflict = func(int) bool { return false }
 	h.IsDisputed = h.HasConflict
@@ -229,23 +221,18 @@ func (h *Host[M]) Register(server *grpc.Server) {
 // Run runs the replicas until ctx ends, the server is decommissioned, or a fatal error
 // occurs, which it returns. It closes the state machines and releases the data directory.
 // After a fatal error it waits at most failureStopTimeout for that, so the process must then exit.
-//
-// A RejoinError is not fatal.
 func (h *Host[M]) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.failure, cancel)()
 
 	var goroutines sync.WaitGroup
-	isRejoining := false
 	for _, run := range []func(context.Context) error{
 		h.reporter.run, h.groups.run, h.controller.run, h.announceRemovals,
 	} {
 		goroutines.Go(func() {
 			defer cancel()
-			if err := run(ctx); errors.Is(err, placement.ErrRejoin) {
-				isRejoining = true
-			} else if err != nil {
+			if err := run(ctx); err != nil {
 				h.Fail(err)
 			}
 		})
@@ -261,12 +248,7 @@ func (h *Host[M]) Run(ctx context.Context) error {
 	go func() {
 		goroutines.Wait()
 		h.groups.goroutines.stopAll()
-		if isRejoining {
-			err := errors.Join(h.leaveCluster(), h.directory.Close())
-			closed <- cmp.Or[error](err, RejoinError{h.GetIdentity().ClusterID})
-		} else {
-			closed <- h.closeStorage()
-		}
+		closed <- h.closeStorage()
 	}()
 	return h.awaitResult(closed)
 }

@@ -38,14 +38,12 @@ func (h *Host[M]) loadIdentity() (loaded identity, err error) {
 	if err != nil {
 		return loaded, err
 	}
-	config := h.config.Config
-	config.HasReplicas = len(loaded.shards) > 0
-	loaded.core, err = placement.New(config, loaded.record)
+	loaded.core, err = placement.New(h.config.Config, loaded.record)
 	if err != nil {
 		return loaded, err
 	}
 	for _, shard := range loaded.shards {
-		if loaded.record.NodeId == 0 || shard >= config.ShardCount {
+		if loaded.record.NodeId == 0 || shard >= h.config.ShardCount {
 			return loaded, fmt.Errorf("it stores shard %d but has no NODE file that lists it; %s",
 				shard, consensus.RebuildAdvice)
 		}
@@ -99,30 +97,6 @@ func (h *Host[M]) GetIdentity() transport.Identity {
 	state := h.getState()
 	return transport.Identity{
 		NodeID: h.config.NodeID, ClusterID: state.Report.Map.GetClusterId(), Refusal: state.Refusal,
-		EarlierServerIDs: state.Report.EarlierServerIds,
+		IsEmpty: state.Report.Map == nil,
 	}
-}
-
-// RejoinError ends Run once the data directory has left its cluster. The caller should open it again.
-type RejoinError struct {
-	// LeftClusterID is the value for placement.Config.
-	LeftClusterID uint64
-}
-
-func (err RejoinError) Error() string {
-	return fmt.Sprintf("the server has left cluster %d", err.LeftClusterID)
-}
-
-// leaveCluster requires that the groups have stopped. Their files are kept, although they hold no run. The record is
-// reset last, so after a crash the server is still in its cluster and leaves it again.
-func (h *Host[M]) leaveCluster() error {
-	for _, group := range h.groups.getCurrent() {
-		if err := group.close(); err != nil {
-			return err
-		}
-		if err := group.setAsideFiles(); err != nil {
-			return err
-		}
-	}
-	return h.directory.SaveNodeRecord(&pb.NodeRecord{})
 }

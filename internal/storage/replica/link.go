@@ -184,7 +184,7 @@ func (l *peerLinks) awaitsAddition() bool {
 // cannot stop the others. Pending nodes do not count, since one command can add a misconfigured majority.
 //
 // A server that knows a leader of shard 0 is in a working cluster and never stops, even if most nodes have lost their
-// disks and their settings. Nor does a superseded one, which has to keep explaining its state. Only a repeated refusal
+// disks and their settings. Nor does one with a Refusal, which has to keep explaining it. Only a repeated refusal
 // counts, which leaves time to learn either. None counts on an empty server that waits to be added, because new servers
 // may have different --peers and refuse each other until the cluster reaches them.
 func (l *peerLinks) recordRefusal(peerID uint64, reason string) error {

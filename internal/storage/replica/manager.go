@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,9 +30,12 @@ type groupManager[M statemachine.StateMachine] struct {
 	isStale    contexts.Signal
 	isDraining atomic.Bool
 
-	// record and goroutines belong to the goroutine of run.
-	record     *pb.NodeRecord
+	// goroutines belongs to the goroutine of run.
 	goroutines goroutineSet[int]
+
+	// recordMutex guards record, and is held while that is saved.
+	recordMutex sync.Mutex
+	record      *pb.NodeRecord
 }
 
 type diskUsage struct {
@@ -70,15 +74,20 @@ func (m *groupManager[M]) updateRecord(report *pb.NodeReport) bool {
 	hasChanged := m.record.Map != report.Map ||
 		!slices.Equal(m.record.BootstrappedShards, report.BootstrappedShards) ||
 		!slices.Equal(m.record.RelocatedSurvivorIds, report.RelocatedSurvivorIds) ||
-		!slices.Equal(m.record.CopyRecoveryIds, report.CopyRecoveryIds) ||
-		report.Map != nil && !slices.Equal(m.record.EarlierServerIds, report.EarlierServerIds)
+		!slices.Equal(m.record.CopyRecoveryIds, report.CopyRecoveryIds)
 	m.record.RelocatedSurvivorIds, m.record.CopyRecoveryIds = report.RelocatedSurvivorIds, report.CopyRecoveryIds
-	if report.Map != nil { // An empty server may still join the cluster of those servers.
-		m.record.EarlierServerIds = report.EarlierServerIds
-	}
 	m.record.Layout, m.record.Map, m.record.BootstrappedShards = nil, report.Map, report.BootstrappedShards
-	m.record.IsFounder = report.IsFounder // It changes only together with the map.
 	return hasChanged
+}
+
+// saveRecord ignores a report without a map, which may predate a first map that is saved but not yet adopted.
+func (m *groupManager[M]) saveRecord(report *pb.NodeReport) error {
+	m.recordMutex.Lock()
+	defer m.recordMutex.Unlock()
+	if report.Map == nil || !m.updateRecord(report) {
+		return nil
+	}
+	return m.host.directory.SaveNodeRecord(m.record)
 }
 
 // run leaves the groups to stop with ctx.
@@ -95,10 +104,8 @@ func (m *groupManager[M]) run(ctx context.Context) error {
 }
 
 func (m *groupManager[M]) applyState(ctx context.Context, state *placement.State) error {
-	if m.updateRecord(state.Report) {
-		if err := m.host.directory.SaveNodeRecord(m.record); err != nil {
-			return err
-		}
+	if err := m.saveRecord(state.Report); err != nil {
+		return err
 	}
 	if state.Err != nil {
 		return state.Err

@@ -15,8 +15,7 @@ import (
 )
 
 // announceRemovals keeps contacting the addresses of removed servers until ctx ends. Such a server may restart on an
-// old or empty disk and know no current member. Empty ones would otherwise create a new cluster, and tell the clients
-// that still have their addresses that no run exists.
+// old disk, know no current member, and continue an old history with other removed servers.
 func (h *Host[M]) announceRemovals(ctx context.Context) error {
 	senders := goroutineSet[uint64]{}
 	defer senders.stopAll()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -71,7 +72,7 @@ func (r *reporter[M]) adoptMap(clusterMap *pb.ClusterMap) {
 func (r *reporter[M]) run(ctx context.Context) error {
 	senders := goroutineSet[uint64]{}
 	defer senders.stopAll()
-	updatedAt, loggedAt := time.Now(), time.Now()
+	updatedAt, joinLog := time.Now(), rate.Sometimes{Interval: joinLogInterval}
 	for ; ctx.Err() == nil; awaitUpdateInterval(ctx, r.isStale) {
 		input := r.gatherInput()
 		input.Elapsed, updatedAt = time.Since(updatedAt), time.Now()
@@ -81,28 +82,14 @@ func (r *reporter[M]) run(ctx context.Context) error {
 			return err
 		}
 		r.updateSenders(ctx, senders, state.Addresses)
-		if state.Report.Map == nil && time.Since(loggedAt) > joinLogInterval {
-			loggedAt = time.Now()
-			logJoinWait(state)
+		if state.Report.Map == nil {
+			joinLog.Do(func() {
+				slog.Warn("the data directory is empty, so this server waits for its cluster. Only if that is new, "+
+					"run `outstep cluster init`", "connected_peers", state.Report.HeardNodeIds)
+			})
 		}
 	}
 	return nil
-}
-
-func logJoinWait(state *placement.State) {
-	if len(state.Report.EarlierServerIds) > 0 {
-		slog.Warn("the data directory is empty, but workers know a cluster with other servers; waiting for those. "+
-			"To create a new cluster instead, stop its workers and restart the empty servers",
-			"servers", state.Report.EarlierServerIds)
-		return
-	}
-	if layout := state.Report.Layout; int(layout.ReplicaCount) > len(layout.NodeIds) {
-		slog.Warn("the data directory is empty; waiting for a cluster to accept this server. To create a cluster, "+
-			"--peers must list at least --replicas servers", "replicas", layout.ReplicaCount, "peers", layout.NodeIds)
-		return
-	}
-	slog.Warn("the data directory is empty; waiting for a cluster to accept this server, "+
-		"or for every server in --peers to create one", "connected_peers", state.Report.HeardNodeIds)
 }
 
 func awaitUpdateInterval(ctx context.Context, changed <-chan struct{}) {
@@ -125,9 +112,6 @@ func (r *reporter[M]) gatherInput() placement.Input {
 		input.Replicas[shard] = placement.Replica{
 			Status: group.getReportedStatus(), SizeBytes: usage.replicaBytes[shard], Damage: group.GetDamage(),
 		}
-		if r.state.Load().OlderCluster != nil && r.host.config.MayHaveRuns(group.machines.getCurrent()) {
-			input.HoldsRun = true
-		}
 	}
 	return input
 }
@@ -147,10 +131,6 @@ func (r *reporter[M]) publishState(state *placement.State) (err error) {
 		}
 	}
 	logDiskChange(previous.Report.GetServer(), state.Report.Server)
-	if older := state.OlderCluster; older != nil && previous.OlderCluster == nil {
-		slog.Warn("servers of another cluster list this server; stop them if that cluster is no longer in use",
-			"other_cluster", older.ClusterId, "servers", older.NodeIds)
-	}
 	if state.Refusal != nil && fmt.Sprint(previous.Refusal) != state.Refusal.Error() {
 		slog.Error(state.Refusal.Error())
 	}
@@ -249,7 +229,7 @@ func (r *reporter[M]) handleReport(peerID uint64, report *pb.NodeReport) error {
 	case errors.Is(err, placement.ErrOtherCluster):
 		return status.Error(codes.PermissionDenied, err.Error())
 	case r.core.GetMap() == nil && r.host.links.awaitsAddition():
-		// This server will not create a cluster, so the peer's command line need not match its own.
+		// This server belongs in an existing cluster, so the peer's command line need not match its own.
 		return status.Error(codes.Unavailable, err.Error())
 	default:
 		return status.Error(codes.FailedPrecondition, err.Error())

@@ -84,6 +84,7 @@ func startStoreReplicas(t *testing.T, replicaCount int, limits consensus.Limits)
 		node.config.ReplicaCount = replicaCount
 		c.start(id)
 	}
+	initCluster(t, c.hosts[2])
 	c.commit(&pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{
 		RunUid: 1, AgentCount: storedAgentCount, LastStep: world.MaxStep,
 	}}})

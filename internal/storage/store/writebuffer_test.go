@@ -109,10 +109,3 @@ func TestFetchOfValuesCommitsTheBufferOnlyForItsSteps(t *testing.T) {
 		require.Equal(t, step == 2, readCommittedIndex(t, store) == store.GetAppliedIndex())
 	}
 }
-
-func TestMayHaveRunsFindsABufferedRun(t *testing.T) {
-	store := openStore(t, makeConfig(vfs.NewMem()))
-	require.False(t, store.MayHaveRuns())
-	applyCommands(t, store, makeCreate(testUID, 1, 0, 9))
-	require.True(t, store.MayHaveRuns())
-}

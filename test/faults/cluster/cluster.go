@@ -37,6 +37,8 @@ const firstPort = 17000
 // Config describes a cluster.
 type Config struct {
 	Binary string
+	// CreatesClusterAtStart holds if Binary is a release without the command cluster init.
+	CreatesClusterAtStart bool
 	// FaultyServerBinary, unless empty, replaces Binary for the servers and permits disk faults.
 	FaultyServerBinary string
 	// SweepBinary, unless empty, replaces Binary for the workers. Each process then has SlotCount workers of one slot.
@@ -94,8 +96,19 @@ func Start(t testing.TB, config Config) *Cluster {
 	for _, server := range cluster.Servers {
 		server.Start()
 	}
+	if !config.CreatesClusterAtStart {
+		cluster.InitCluster(cluster.Servers[0])
+	}
 	cluster.WaitUntilReady()
 	return cluster
+}
+
+// InitCluster requires that server and its peers are empty.
+func (cluster *Cluster) InitCluster(server *Process) {
+	command := exec.Command(cluster.config.Binary, "cluster", "init", "--servers", server.GetAddress())
+	command.Env = append(os.Environ(), cluster.config.Environment...)
+	output, err := command.CombinedOutput()
+	require.NoError(cluster.t, err, "%s", output)
 }
 
 // reserveHost returns a loopback address on whose firstPort it listens until the test ends.

@@ -53,8 +53,8 @@ type Config struct {
 
 // Observer observes one run.
 type Observer struct {
-	// These hold strings; see SetClusterID and SetRunUID.
-	clusterID, statusQuery atomic.Value
+	// clusterID holds the string of SetClusterID.
+	clusterID atomic.Value
 
 	config      Config
 	recorder    *history.Recorder

@@ -36,10 +36,6 @@ func FetchPath(ctx context.Context, server, path string) (statusCode int, body [
 // SetClusterID makes the readers name a cluster in each request. By default, and after "", they name none.
 func (observer *Observer) SetClusterID(clusterID string) { observer.clusterID.Store(clusterID) }
 
-// SetRunUID makes the status requests name the run's uid. One without it asks whether the run exists, which a cluster
-// that has never held a run may deny.
-func (observer *Observer) SetRunUID(uid string) { observer.statusQuery.Store("?uid=" + uid) }
-
 func (observer *Observer) fetchRunPath(ctx context.Context, server, suffix string) (int, []byte, error) {
 	clusterID, _ := observer.clusterID.Load().(string)
 	return fetchPathFromCluster(ctx, server, "/v1/runs/"+observer.config.RunID+suffix, clusterID)
@@ -96,8 +92,7 @@ func (observer *Observer) startReaders(ctx context.Context, serverIndex int) {
 
 func (observer *Observer) fetchStatus(ctx context.Context, server string) (status history.Status, isServed bool) {
 	status = history.Status{Server: server, Start: observer.recorder.GetTime()}
-	query, _ := observer.statusQuery.Load().(string)
-	statusCode, body, err := observer.fetchRunPath(ctx, server, query)
+	statusCode, body, err := observer.fetchRunPath(ctx, server, "")
 	isServed = err == nil && statusCode == http.StatusOK && history.DecodeJSON(body, &status) == nil
 	if err == nil && !isServed {
 		observer.recorder.AddStatusFailure(
