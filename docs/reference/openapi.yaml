@@ -31,16 +31,20 @@ paths:
     put:
       summary: Create a run, or update the settings of an existing one
       description: If the Prefer header is "processing", the server may send status 102 every second until it answers.
+      parameters:
+        - {name: allow_model_change, in: query, description: "With a JSON body, as the flag of outstep submit", schema: {type: boolean}}
       requestBody:
         required: true
-        description: SubmitRequest messages of proto/outstep/v1/coordinator.proto, each of at most 4 MiB and preceded by its length as a varint.
-        content: {application/octet-stream: {}}
+        description: >-
+          In JSON, a scenario of at most 256 MiB that names no file and is no fork. Otherwise SubmitRequest messages of
+          proto/outstep/v1/coordinator.proto, each of at most 4 MiB and preceded by its length as a varint.
+        content: {application/json: {schema: {type: object}}, application/octet-stream: {}}
       responses:
         "200":
-          description: The run is saved
+          description: The run is saved. A JSON body gets the run's status.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Submission"}
+              schema: {oneOf: [{$ref: "#/components/schemas/RunStatus"}, {$ref: "#/components/schemas/Submission"}]}
         default: *error
   /v1/runs/{run}/control-version:
     get:
@@ -264,13 +268,37 @@ paths:
   /v1/runs/{run}/snapshots/{t}:
     get:
       summary: Get every agent's record at one step
-      parameters: [*run, *t, *wait, *uid]
+      parameters:
+        - *run
+        - *t
+        - *wait
+        - &fields {name: fields, in: query, description: "Comma-separated names, as in outstep export", schema: {type: string}}
+        - &box {name: box, in: query, description: "Only the records within x0,y0,x1,y1, inclusive", schema: {type: string}}
+        - *uid
       responses:
         "200":
           description: One record a line, in id order
           content:
             application/x-ndjson:
               schema: {$ref: "#/components/schemas/Record"}
+        default: *error
+  /v1/runs/{run}/stream:
+    get:
+      summary: Follow a run as server-sent events
+      parameters:
+        - *run
+        - {name: first_step, in: query, description: The default is the run's first step., schema: {type: integer}}
+        - {name: Last-Event-ID, in: header, description: "Continue after this step, whatever first_step is.", schema: {type: integer}}
+        - *fields
+        - *box
+        - {name: agent, in: query, description: Send this agent's records as soon as each is saved., schema: {type: string}}
+        - {name: rewind_id, in: query, description: Answer 409 unless the status has this rewind_id., schema: {type: string}}
+        - *uid
+      responses:
+        "200":
+          description: An event for each step, with the step as its id and an array of records as its data. The event "end" follows the last.
+          content: {text/event-stream: {}}
+        "204": {description: The run has ended before that step}
         default: *error
   /v1/runs/{run}/records:
     get:
@@ -498,6 +526,7 @@ components:
         max_skew: {type: integer, description: The lower of the scenario's max_skew and lookahead}
         rejected_response: {type: string}
         agents_digest: {type: string, description: The hexadecimal SHA-256 of the submitted initial states and carried messages}
+        labels: {type: object, additionalProperties: {type: string}}
         rewind_id: {type: string, description: Changes with each rewind}
         budget: {type: object, additionalProperties: {type: number}, description: The current model.budget}
         rerun_usage: {type: object, additionalProperties: {type: number}, description: What verify --rerun has spent or reserved of each budget}

@@ -44,8 +44,9 @@ type connectionFlags struct {
 	dataDirectory string
 	timeout       time.Duration
 	security      securityFlags
-	// listen is the address of the first temporary server. Only dashboard sets it.
-	listen string
+	// listen is the address of the first temporary server, and origins applies to all. Only dashboard sets them.
+	listen  string
+	origins originsFlag
 	// createsDirectory permits a new data directory, which gets shardCount shards. Only restore sets them.
 	createsDirectory bool
 	shardCount       int
@@ -136,6 +137,7 @@ func (flags *connectionFlags) attachDirectory(
 		Directory: cmp.Or(flags.dataDirectory, defaultDataDirectory),
 		Listen:    flags.listen, ShardCount: flags.shardCount,
 		SecurityFlags: flags.security.formatArguments(), GenerateToken: generateToken,
+		ServerFlags: flags.origins.formatArguments(),
 	})
 	if errors.Is(err, localcluster.ErrNoCluster) {
 		err = newInputError("%w; pass --data-dir or --servers", err)

@@ -2,12 +2,10 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"outstep/internal/cli/client"
 	"outstep/internal/contexts"
@@ -25,31 +23,36 @@ func init() {
 	registerCommand(func() *cobra.Command {
 		return newControlCommand("delete", "Remove a run and all its saved steps", formatDeleteQuestion)
 	})
-	registerCommand(newWaitCommand)
 }
 
 // newControlCommand takes a nil formatQuestion for a reversible action, which needs no confirmation.
 func newControlCommand(action, description string, formatQuestion func(*api.RunStatus) string) *cobra.Command {
-	command := &cobra.Command{Use: action + " ID", Short: description, GroupID: groupControl, Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: action + " " + selectionUsage, Short: description, GroupID: groupControl}
 	var confirm confirmFunc
+	var confirmRuns func(context.Context, []*api.RunStatus) error
 	if formatQuestion != nil {
 		confirm = addConfirmation(command)
-	}
-	var flags connectionFlags
-	flags.register(command)
-	command.ValidArgsFunction = cobra.NoFileCompletions
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		reference := api.RunReference{ID: arguments[0]}
-		err := flags.useRun(command.Context(), reference, func(ctx context.Context, run openRun) error {
-			if confirm != nil {
-				if err := confirm(ctx, formatQuestion(run.RunStatus)); err != nil {
-					return err
-				}
+		confirmRuns = func(ctx context.Context, runs []*api.RunStatus) error {
+			if len(runs) == 1 {
+				return confirm(ctx, formatQuestion(runs[0]))
 			}
-			return run.ControlRun(ctx, run.RunReference, action)
-		})
-		if _, isKeptID := world.ParseKeptID(reference.ID); !isKeptID || action != "delete" ||
-			!client.HasCode(err, api.CodeNotFound) {
+			if err := printTable(command.ErrOrStderr(), buildRunRows(runs, false)); err != nil {
+				return err
+			}
+			return confirm(ctx, fmt.Sprintf("Permanently %s these %d runs?", action, len(runs)))
+		}
+	}
+	flags := bindRuns(command, confirmRuns, func(ctx context.Context, run openRun) error {
+		return run.ControlRun(ctx, run.RunReference, action)
+	})
+	controlRuns := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		err := controlRuns(command, arguments)
+		if action != "delete" || len(arguments) != 1 || !client.HasCode(err, api.CodeNotFound) {
+			return err
+		}
+		reference := api.RunReference{ID: arguments[0]}
+		if _, isKeptID := world.ParseKeptID(reference.ID); !isKeptID {
 			return err
 		}
 		if err := confirm(command.Context(), "Permanently delete the records that a rollback has left?"); err != nil {
@@ -76,44 +79,6 @@ func formatForkAdvice(status *api.RunStatus) string {
 	return fmt.Sprintf(
 		"A new run can continue from the saved steps with `from: {run: %q, step: %d}` instead of agents.",
 		status.ID, status.MinStep)
-}
-
-func newWaitCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "wait ID",
-		Short:   "Wait until a run is completed (exit status 0), or paused or canceled (1)",
-		GroupID: groupControl,
-		Args:    cobra.ExactArgs(1),
-	}
-	var flags connectionFlags
-	flags.register(command)
-	// The command waits through any outage, so the timeout only determines when the outage is reported.
-	flags.timeout, command.Flag("timeout").Hidden = 2*time.Second, true
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		status := &api.RunStatus{RunReference: api.RunReference{ID: arguments[0]}}
-		outageNotice := rate.Sometimes{Interval: time.Minute}
-		return pollUntilDone(command.Context(), func() (bool, error) {
-			// Each poll attaches anew, so that it does not keep an interrupted `outstep run` from exiting.
-			err := flags.useRun(command.Context(), status.RunReference, func(_ context.Context, run openRun) error {
-				status = run.RunStatus
-				if run.isTemporary && run.State == api.StateRunning {
-					return fmt.Errorf(
-						"run %q is unfinished and no process is executing it; repeat its outstep run command",
-						run.ID)
-				}
-				return nil
-			})
-			if errors.Is(err, client.ErrUnavailable) {
-				outageNotice.Do(func() { command.PrintErrln("still waiting:", escapeLines(err.Error())) })
-				return false, nil
-			}
-			if err != nil || status.State == api.StateRunning {
-				return false, err
-			}
-			return true, checkCompleted(status)
-		})
-	}
-	return command
 }
 
 // checkCompleted returns an error with the state and reason of a run that is not completed.

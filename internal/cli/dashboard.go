@@ -26,6 +26,7 @@ For a data directory whose servers are not running, also run them until Ctrl-C. 
 	var flags connectionFlags
 	flags.register(command)
 	addListenFlag(command, &flags.listen)
+	flags.origins.register(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("listen") {
 			if err := flags.security.checkListener(flags.listen); err != nil {

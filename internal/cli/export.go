@@ -29,10 +29,14 @@ var exportFormats = map[string]func(io.Writer, []string, []*projection.Field) ex
 }
 
 type exportOptions struct {
-	format, outputPath string
-	steps              stepRange
-	agentIDs           []string
-	fields             []*projection.Field
+	format, outputPath    string
+	steps                 stepRange
+	agentIDs              []string
+	fieldNames            []string
+	fields                []*projection.Field
+	boxText               string
+	box                   projection.Box
+	isFollowing, isByStep bool
 }
 
 func newExportCommand() *cobra.Command {
@@ -53,8 +57,12 @@ func newExportCommand() *cobra.Command {
 		"write to `FILE` instead of stdout; it appears only when complete")
 	flags.StringArrayVar(&options.agentIDs, "agent", nil, "select the agent `ID` (repeatable)")
 	steps := flags.String("steps", ":", "select the inclusive `RANGE` FIRST:LAST, FIRST:, :LAST, one step, or last")
-	fieldNames := flags.StringSlice("fields", nil,
+	flags.StringSliceVar(&options.fieldNames, "fields", nil,
 		"select `NAMES` from "+strings.Join(projection.ListFieldNames(), ",")+" (default: id to send)")
+	flags.StringVar(&options.boxText, "box", "", "select the records within the inclusive `AREA` X0,Y0,X1,Y1")
+	flags.BoolVarP(&options.isFollowing, "follow", "f", false,
+		"also write each later step once it is complete, until the run is completed or canceled")
+	flags.BoolVar(&options.isByStep, "by-step", false, "with --follow, write each step as one JSON array")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("format",
 		cobra.FixedCompletions(slices.Sorted(maps.Keys(exportFormats)), cobra.ShellCompDirectiveNoFileComp)))
 	command.PreRunE = func(command *cobra.Command, _ []string) (err error) {
@@ -69,14 +77,17 @@ func newExportCommand() *cobra.Command {
 		if options.format == "parquet" && options.outputPath == "" && isTerminal(command.OutOrStdout()) {
 			return newInputError("Parquet is binary; pass --output or redirect stdout")
 		}
-		options.fields, err = projection.SelectFields(*fieldNames)
+		options.fields, err = projection.SelectFields(options.fieldNames)
 		if err != nil {
 			return newInputError("--fields: %w", err)
 		}
+		if options.box, err = projection.ParseBox(options.boxText); err != nil {
+			return newInputError("--box: %w", err)
+		}
 		options.steps, err = parseStepRange(*steps)
-		return err
+		return cmp.Or(err, options.checkFollowing())
 	}
-	return bindRun(command, func(ctx context.Context, run openRun) error {
+	exportRun := func(ctx context.Context, run openRun) error {
 		if run.MinStep < run.Steps {
 			command.PrintErrf("Run %q is %s: only steps %d to %d of %d are complete and can be exported.\n",
 				run.ID, run.State, run.FirstStep, run.MinStep, run.Steps)
@@ -86,7 +97,17 @@ func newExportCommand() *cobra.Command {
 			return write(protectTerminal(command.OutOrStdout()))
 		}
 		return writeOutputFile(options.outputPath, write)
-	})
+	}
+	var connection connectionFlags
+	connection.register(command)
+	command.ValidArgsFunction = cobra.NoFileCompletions
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if options.isFollowing {
+			return options.followRecords(command, &connection, arguments[0])
+		}
+		return connection.useRun(command.Context(), api.RunReference{ID: arguments[0]}, exportRun)
+	}
+	return command
 }
 
 func (options *exportOptions) exportRecords(ctx context.Context, run openRun, output io.Writer) error {
@@ -111,7 +132,20 @@ func (options *exportOptions) exportRecords(ctx context.Context, run openRun, ou
 		Agents: api.BuildAgentRanges(agents...), Omitted: projection.FindUnusedParts(options.fields),
 	}
 	writer := exportFormats[options.format](output, ids, options.fields)
-	if err := run.ScanRecords(ctx, run.RunReference, selection, writer.WriteRecord); err != nil {
+	if withMetadata, ok := writer.(export.MetadataWriter); ok {
+		spec, err := run.GetSpec(ctx, run.RunReference)
+		if err != nil {
+			return err
+		}
+		withMetadata.SetMetadata(export.BuildMetadata(run.RunStatus, spec, selection))
+	}
+	err = run.ScanRecords(ctx, run.RunReference, selection, func(record *world.Record) error {
+		if !options.box.Contains(record.Position) {
+			return nil
+		}
+		return writer.WriteRecord(record)
+	})
+	if err != nil {
 		return err
 	}
 	return writer.Finish()

@@ -24,8 +24,16 @@ func (flags *scenarioFlags) register(command *cobra.Command) {
 }
 
 func (flags *scenarioFlags) loadScenario(path string) (*scenario.Scenario, error) {
-	loaded, err := scenario.Load(path, flags.overrides...)
-	if earlier := scenario.LoadWithEarlierRevision(err, path, flags.overrides...); earlier != nil {
+	input, err := scenario.ReadInput(path)
+	if err != nil {
+		return nil, inputError{err}
+	}
+	return flags.parseScenario(input)
+}
+
+func (flags *scenarioFlags) parseScenario(input scenario.Input) (*scenario.Scenario, error) {
+	loaded, err := input.Parse(flags.overrides...)
+	if earlier := input.ParseWithEarlierRevision(err, flags.overrides...); earlier != nil {
 		flags.latestRevisionError = inputError{err}
 		return earlier, nil
 	}

@@ -13,12 +13,11 @@ func init() { registerCommand(newPauseCommand) }
 
 func newPauseCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "pause ID",
+		Use:   "pause " + selectionUsage,
 		Short: "Start no more calls; calls in flight are still saved",
 		Example: `  outstep pause town
   outstep pause town --at-step 500 && outstep wait town`,
 		GroupID: groupControl,
-		Args:    cobra.ExactArgs(1),
 	}
 	stepText := command.Flags().String("at-step", "",
 		"let every agent reach step `N` and pause there; none withdraws an earlier request")
@@ -30,7 +29,7 @@ func newPauseCommand() *cobra.Command {
 		}
 		return nil
 	}
-	return bindRun(command, func(ctx context.Context, run openRun) error {
+	bindRuns(command, nil, func(ctx context.Context, run openRun) error {
 		if *stepText == "" {
 			return run.ControlRun(ctx, run.RunReference, "pause")
 		}
@@ -47,4 +46,5 @@ func newPauseCommand() *cobra.Command {
 		}
 		return err
 	})
+	return command
 }

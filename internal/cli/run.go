@@ -21,7 +21,6 @@ import (
 	"outstep/internal/logbuffer"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
-	"outstep/internal/storage/replica"
 	"outstep/internal/worker"
 )
 
@@ -42,9 +41,7 @@ func init() { registerCommand(newRunCommand) }
 // localRun is one execution of `outstep run`.
 type localRun struct {
 	submission
-	security               securityFlags
-	config                 localcluster.Config
-	workerCount, slotCount int
+	localClusterFlags
 
 	stdout, stderr io.Writer
 	cluster        *localcluster.Cluster
@@ -61,13 +58,9 @@ Ctrl-C saves the calls in flight and stops. The same command resumes an interrup
 		GroupID: groupSimulate,
 	}
 	run := &localRun{}
-	run.register(command)
-	run.security.register(command)
+	run.submission.register(command)
+	run.localClusterFlags.register(command, defaultWorkerCount)
 	flags := command.Flags()
-	flags.StringVar(&run.config.Directory, "data-dir", defaultDataDirectory, "keep records and logs in `DIR`")
-	addListenFlag(command, &run.config.Listen)
-	flags.IntVar(&run.config.ShardCount, "shards", 0, "create a new data directory with `N` shards (default 1)")
-	flags.IntVar(&run.workerCount, "workers", defaultWorkerCount, "start `N` worker processes")
 	flags.IntVar(&run.slotCount, "slots", 0, fmt.Sprintf(
 		"make `N` concurrent calls in each worker (default: in total, one for each agent, "+
 			"up to model.max_concurrent_calls, or else %d, %d for each URL of kind http, or %d for the stub)",
@@ -106,24 +99,16 @@ func chooseTotalSlotCount(spec *pb.RunSpec, settings backend.Settings, fileLimit
 }
 
 func (run *localRun) execute(ctx context.Context) error {
-	security, err := run.security.loadSecurity()
-	if err := cmp.Or(err,
-		run.security.checkListener(run.config.Listen),
-		passModelCredentials(run.Spec, security.AllowPlaintext),
-		checkRange("workers", run.workerCount, 1, maxWorkerCount),
-		checkRange("slots", run.slotCount, 1, worker.MaxSlotCount),
-		checkRange("shards", cmp.Or(run.config.ShardCount, 1), 1, replica.MaxShardCount),
-	); err != nil {
+	if err := passModelCredentials(run.Spec, run.security.security.AllowPlaintext); err != nil {
 		return err
 	}
-	run.config.SecurityFlags, run.config.GenerateToken = run.security.formatArguments(), security.Token == ""
-	run.cluster, err = localcluster.Start(ctx, run.config)
+	cluster, security, err := run.startServers(ctx)
 	if err != nil {
 		return err
 	}
+	run.cluster = cluster
 	defer run.cluster.Stop(getAbortContext(ctx))
 	ctx = run.cluster.WatchFailure(ctx)
-	security.Token = cmp.Or(security.Token, run.cluster.GeneratedToken)
 	run.client, err = client.New(run.cluster.GetServerAddresses(), security)
 	if err != nil {
 		return inputError{err}

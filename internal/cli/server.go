@@ -44,6 +44,7 @@ SIGTERM hands over leadership and stops.`,
 	}
 	var security securityFlags
 	security.register(command)
+	(*originsFlag)(&config.AllowedOrigins).register(command)
 	flags := command.Flags()
 	flags.Uint64Var(&config.NodeID, "id", 0, "this server's id `N` in --peers")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "keep this server's replicas in `DIR`")
@@ -87,6 +88,10 @@ SIGTERM hands over leadership and stops.`,
 		); err != nil {
 			return err
 		}
+		if len(config.AllowedOrigins) > 0 && config.Security.Token == "" {
+			return newInputError("--allow-origin needs a token; set %s or --token-file", tokenVariable)
+		}
+		config.SubmitScenario = newScenarioSubmitter(config.Peers[config.NodeID], config.Security)
 		flushLog := logbuffer.Install()
 		defer flushLog()
 		return server.Run(command.Context(), config)

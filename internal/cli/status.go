@@ -19,7 +19,6 @@ import (
 
 func init() {
 	registerCommand(newStatusCommand)
-	registerCommand(newRunsCommand)
 	registerCommand(newExplainCommand)
 }
 
@@ -79,6 +78,7 @@ func markInterrupted(status *api.RunStatus) *api.RunStatus {
 func buildStatusRows(status *api.RunStatus) [][]string {
 	rows := [][]string{
 		{"Run", status.ID},
+		{"Labels", formatLabels(status.Labels)},
 		{"State", status.State},
 		{"Reason", status.Reason},
 		{"Rejected response", status.RejectedResponse},
@@ -178,34 +178,6 @@ func printSteps(output io.Writer, steps []api.StepStatus) error {
 		})
 	}
 	return printTable(output, rows)
-}
-
-func newRunsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "runs", Short: "List the runs", GroupID: groupInspect, Args: cobra.NoArgs}
-	asJSON := addJSONFlag(command)
-	var flags connectionFlags
-	flags.register(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		return flags.useConnection(command.Context(), func(ctx context.Context, opened connection) error {
-			list, err := opened.ListRuns(ctx)
-			if err != nil {
-				return err
-			}
-			if *asJSON {
-				return printJSON(command.OutOrStdout(), list)
-			}
-			rows := [][]string{{"ID", "STATE", "AGENTS", "CLOCKS", "SAVED"}}
-			for _, run := range list.Runs {
-				if opened.isTemporary {
-					run = markInterrupted(run)
-				}
-				rows = append(rows,
-					[]string{run.ID, run.State, formatCount(run.AgentCount), formatClocks(run), formatCompletion(run)})
-			}
-			return printTable(command.OutOrStdout(), rows)
-		})
-	}
-	return command
 }
 
 func newExplainCommand() *cobra.Command {

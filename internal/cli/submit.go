@@ -77,6 +77,19 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 	return submitted, err
 }
 
+// checkClusterModel refuses a model that only `outstep run` can complete.
+func (submission *submission) checkClusterModel() error {
+	model := submission.Spec.GetModel()
+	if model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && len(model.GetUrls()) == 0 {
+		return newInputError("model.url is required: submit starts no stub service, " +
+			"so start `outstep stub` and pass --set model.url=http://HOST:PORT/step")
+	}
+	if err := settings.CheckNoCredentials(model); err != nil {
+		return inputError{err}
+	}
+	return nil
+}
+
 // buildSummary omits what the scenario lacks. The agents of a fork are unknown without its cluster.
 func (submission *submission) buildSummary() map[string]any {
 	summary := map[string]any{"id": submission.runID, "steps": submission.Spec.GetSteps()}
@@ -108,12 +121,8 @@ func newSubmitCommand() *cobra.Command {
 		"give an existing run the amounts in model.budget, and keep its other settings")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		model := submission.Spec.GetModel()
-		if model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && len(model.GetUrls()) == 0 {
-			return newInputError("model.url is required: submit starts no stub service, " +
-				"so start `outstep stub` and pass --set model.url=http://HOST:PORT/step")
-		}
-		if err := settings.CheckNoCredentials(submission.Spec.GetModel()); err != nil {
-			return inputError{err}
+		if err := submission.checkClusterModel(); err != nil {
+			return err
 		}
 		if *isCheck && !*isExisting {
 			if err := cmp.Or(checkNewURLs(model.GetUrls(), nil), submission.flags.latestRevisionError); err != nil {

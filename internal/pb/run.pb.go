@@ -1357,7 +1357,9 @@ type RunSpec struct {
 	// In a fork, the totals of up to 63 steps of its origin, each a world.Counters. The last is that of first_step - 1.
 	EarlierTotals [][]byte `protobuf:"bytes,16,rep,name=earlier_totals,json=earlierTotals,proto3" json:"earlier_totals,omitempty"`
 	// Unset if the run is no fork, or its origin is unknown. No request depends on it.
-	Origin        *ForkOrigin `protobuf:"bytes,32,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *ForkOrigin `protobuf:"bytes,32,opt,name=origin,proto3" json:"origin,omitempty"`
+	// They only select and describe runs. No request depends on them.
+	Labels        map[string]string `protobuf:"bytes,40,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1521,6 +1523,13 @@ func (x *RunSpec) GetEarlierTotals() [][]byte {
 func (x *RunSpec) GetOrigin() *ForkOrigin {
 	if x != nil {
 		return x.Origin
+	}
+	return nil
+}
+
+func (x *RunSpec) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -2060,7 +2069,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x04kind\x18\x05 \x01(\x0e2\x1b.outstep.v1.ModelChangeKindR\x04kind\x12'\n" +
 	"\x0fservice_version\x18\x06 \x01(\tR\x0eserviceVersion\x12+\n" +
 	"\x11replaced_versions\x18\a \x03(\tR\x10replacedVersions\x128\n" +
-	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xfa\x04\n" +
+	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xee\x05\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +
@@ -2084,7 +2093,11 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\rcounter_names\x18\x0e \x03(\tR\fcounterNames\x12<\n" +
 	"\rparam_changes\x18\x0f \x03(\v2\x17.outstep.v1.ParamChangeR\fparamChanges\x12%\n" +
 	"\x0eearlier_totals\x18\x10 \x03(\fR\rearlierTotals\x12.\n" +
-	"\x06origin\x18  \x01(\v2\x16.outstep.v1.ForkOriginR\x06origin\"\xc2\x01\n" +
+	"\x06origin\x18  \x01(\v2\x16.outstep.v1.ForkOriginR\x06origin\x127\n" +
+	"\x06labels\x18( \x03(\v2\x1f.outstep.v1.RunSpec.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x01\n" +
 	"\n" +
 	"ForkOrigin\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
@@ -2167,7 +2180,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(ModelChangeKind)(0),        // 1: outstep.v1.ModelChangeKind
@@ -2201,18 +2214,19 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	nil,                         // 29: outstep.v1.Ledger.UnsavedUsageEntry
 	nil,                         // 30: outstep.v1.Ledger.CostSamplesEntry
 	nil,                         // 31: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 32: outstep.v1.Model.BudgetEntry
-	nil,                         // 33: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 34: outstep.v1.Model.MaxUsagePerCallEntry
-	(*Provenance)(nil),          // 35: outstep.v1.Provenance
-	(*OpenAI)(nil),              // 36: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 37: google.protobuf.Duration
+	nil,                         // 32: outstep.v1.RunSpec.LabelsEntry
+	nil,                         // 33: outstep.v1.Model.BudgetEntry
+	nil,                         // 34: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 35: outstep.v1.Model.MaxUsagePerCallEntry
+	(*Provenance)(nil),          // 36: outstep.v1.Provenance
+	(*OpenAI)(nil),              // 37: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 38: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
 	16, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
 	15, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	35, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
+	36, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
 	21, // 4: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	9,  // 5: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	7,  // 6: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
@@ -2234,23 +2248,24 @@ var file_outstep_v1_run_proto_depIdxs = []int32{
 	20, // 22: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
 	19, // 23: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
 	17, // 24: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
-	18, // 25: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
-	3,  // 26: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	36, // 27: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	37, // 28: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	37, // 29: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	32, // 30: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	33, // 31: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	34, // 32: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	4,  // 33: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	8,  // 34: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	13, // 35: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	12, // 36: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	32, // 25: outstep.v1.RunSpec.labels:type_name -> outstep.v1.RunSpec.LabelsEntry
+	18, // 26: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
+	3,  // 27: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	37, // 28: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	38, // 29: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	38, // 30: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	33, // 31: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	34, // 32: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	35, // 33: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	4,  // 34: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	8,  // 35: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	13, // 36: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	12, // 37: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -2267,7 +2282,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,7 +53,7 @@ func divideFiles(limit filelimit.Limit, nodeCount, localShardCount int) (fileBud
 }
 
 // streamingPaths matches the transfers that last for as long as a slow client takes.
-var streamingPaths = regexp.MustCompile(`^/v1/runs/[^/]+/(agents|backup|map|records|scan|snapshots/.*)$`)
+var streamingPaths = regexp.MustCompile(`^/v1/runs/[^/]+/(agents|backup|map|records|scan|snapshots/.*|stream)$`)
 
 func isShortLivedRequest(request *http.Request) bool {
 	return !request.URL.Query().Has("wait") && !streamingPaths.MatchString(request.URL.Path)

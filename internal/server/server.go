@@ -39,8 +39,10 @@ type Config struct {
 	DataDirectory string
 	Listen        string
 	ListenConfig  net.ListenConfig
-	// IsSupervised is as in httpapi.Config.
-	IsSupervised bool
+	// IsSupervised, AllowedOrigins and SubmitScenario are as in httpapi.Config.
+	IsSupervised   bool
+	AllowedOrigins []string
+	SubmitScenario httpapi.SubmitScenarioFunc
 	// Peers has the addresses of this node and others, by id. A new cluster consists of exactly these.
 	Peers      map[uint64]string
 	ShardCount int
@@ -133,6 +135,7 @@ func Run(ctx context.Context, config Config) error {
 		Handler: limitConnections(config.Security, httpapi.NewHandler(httpapi.Config{
 			Cluster: cluster, Security: config.Security, IsReady: host.IsReady, Dashboard: dashboard.NewHandler(),
 			GetIdentity: host.GetIdentity, Scrubber: scrubber, IsSupervised: config.IsSupervised,
+			AllowedOrigins: config.AllowedOrigins, SubmitScenario: config.SubmitScenario,
 		})),
 		ConnContext:       transport.WithSocket,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,

@@ -102,7 +102,7 @@ type request struct {
 	method, path string
 	// writeBody, unless nil, is called once for each attempt.
 	writeBody func(io.Writer) error
-	// readBody consumes a response with status 200. It may change writeBody for later attempts.
+	// readBody consumes a response with status 200 or 204. It may change writeBody for later attempts.
 	readBody       func(io.Reader) error
 	responseHeader http.Header
 	// acceptsCompression asks for Zstandard, except on loopback, where it costs more time than it saves.
@@ -226,7 +226,7 @@ func (client *Client) sendAttempt(
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNoContent {
 		request.responseHeader = response.Header
 		return request.readBody(timedReader{response.Body, timer})
 	}

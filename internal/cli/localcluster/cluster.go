@@ -45,6 +45,8 @@ type Config struct {
 	Listen string
 	// SecurityFlags are appended to the command line of each server and worker.
 	SecurityFlags []string
+	// ServerFlags are appended to the command line of each server.
+	ServerFlags []string
 	// GenerateToken makes the servers require a token that is kept in Directory.
 	GenerateToken bool
 }
@@ -168,7 +170,7 @@ func (cluster *Cluster) startServers(layout layout) (err error) {
 		server := cluster.newProcess(name, group, slices.Concat([]string{
 			"server", "--id", strconv.Itoa(index + 1), "--data-dir", filepath.Join(cluster.directory.path, name),
 			"--listen", endpoint.listenAddress,
-		}, layoutFlags, cluster.config.SecurityFlags))
+		}, layoutFlags, cluster.config.SecurityFlags, cluster.config.ServerFlags))
 		server.Address = endpoint.dialAddress
 		// The directory stays locked until its last server has exited, even if this process is killed.
 		server.inheritedFiles = []*os.File{cluster.directory.ownerLock}

@@ -25,11 +25,11 @@ func (scenario *Scenario) InheritRevision(saved *pb.RunSpec) {
 	}
 }
 
-// LoadWithEarlierRevision returns the scenario with the latest revision that allows what Load has refused with err, or
-// nil. InheritRevision may still replace that revision.
-func LoadWithEarlierRevision(err error, path string, overrides ...string) (loaded *Scenario) {
+// ParseWithEarlierRevision returns the scenario with the latest revision that allows what Parse has refused with err,
+// or nil. InheritRevision may still replace that revision.
+func (input Input) ParseWithEarlierRevision(err error, overrides ...string) (loaded *Scenario) {
 	for revision := openai.LatestRevision - 1; revision >= 0 && openai.DependsOnRevision(err); revision-- {
-		loaded, err = Load(path, append([]string{fmt.Sprint(RevisionKey, "=", revision)}, overrides...)...)
+		loaded, err = input.Parse(append([]string{fmt.Sprint(RevisionKey, "=", revision)}, overrides...)...)
 		if err == nil {
 			delete(loaded.IsOverriddenByKey, RevisionKey)
 			return loaded

@@ -79,7 +79,9 @@ func TestEarlierRevisionLoadsWhatTheLatestRefuses(t *testing.T) {
 	for prompt, expected := range map[string]int32{`{{printf "%d%%" 1.5}}`: 1, `{{if "no"}}a{{end}}`: 0} {
 		override := "model.openai.prompt=" + prompt
 		_, err := Load(path, override)
-		loaded := LoadWithEarlierRevision(err, path, override)
+		input, readErr := ReadInput(path)
+		require.NoError(t, readErr)
+		loaded := input.ParseWithEarlierRevision(err, override)
 		require.NotNil(t, loaded, err)
 		require.Equal(t, expected, loaded.Spec.Model.Openai.Revision)
 	}

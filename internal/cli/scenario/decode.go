@@ -55,6 +55,7 @@ func decodeDocument(path string, content []byte, overrides []*source) (*document
 		}
 	}
 	decoded := newDocument()
+	decoded.removedAgents = file.agentList
 	return decoded, decoder.keys, decoder.decodeValue("", root, root, reflect.ValueOf(decoded))
 }
 

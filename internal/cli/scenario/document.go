@@ -22,24 +22,28 @@ type document struct {
 		Width  int64 `json:"width"`
 		Height int64 `json:"height"`
 	} `json:"world"`
-	Radius       int64         `json:"radius"`
-	MaxSpeed     int64         `json:"max_speed"`
-	Metric       string        `json:"metric"`
-	MaxSkew      int32         `json:"max_skew"`
-	Lookahead    int32         `json:"lookahead"`
-	CounterNames []string      `json:"counter_names"`
-	MaxNeighbors int32         `json:"max_neighbors"`
-	Params       string        `json:"params"`
-	ParamChanges []paramChange `json:"param_changes"`
+	Radius       int64             `json:"radius"`
+	MaxSpeed     int64             `json:"max_speed"`
+	Metric       string            `json:"metric"`
+	MaxSkew      int32             `json:"max_skew"`
+	Lookahead    int32             `json:"lookahead"`
+	CounterNames []string          `json:"counter_names"`
+	MaxNeighbors int32             `json:"max_neighbors"`
+	Params       string            `json:"params"`
+	ParamChanges []paramChange     `json:"param_changes"`
+	Labels       map[string]string `json:"labels"`
 	Agents       struct {
 		fileLayout
 		File     string `json:"file"`
+		List     string `json:"list"`
 		Generate struct {
 			Count int `json:"count"`
 		} `json:"generate"`
 	} `json:"agents"`
 	From  *Origin      `json:"from"`
 	Model modelSection `json:"model"`
+
+	removedAgents *agentList
 }
 
 type paramChange struct {
@@ -94,7 +98,10 @@ var (
 		{"agents.columns", "agents.file"}, {"agents.positions", "agents.file"}, {"agents.delimiter", "agents.file"},
 		{"model.hedging", "model.hedging.budget"}, {"model.prediction", "model.prediction.budget"},
 	}
-	exclusiveKeys = [][2]string{{"agents.file", "agents.generate"}, {"agents", "from"}, {"model.url", "model.urls"}}
+	exclusiveKeys = [][2]string{
+		{"agents.file", "agents.generate"}, {"agents.file", agentListKey}, {agentListKey, "agents.generate"},
+		{"agents", "from"}, {"model.url", "model.urls"},
+	}
 )
 
 // newDocument returns a document that holds every default.
@@ -126,6 +133,7 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		Radius: document.Radius, MaxSpeed: document.MaxSpeed, Metric: metric,
 		MaxSkew: document.MaxSkew, MaxNeighbors: document.MaxNeighbors, Model: model, Params: document.Params,
 		Lookahead: document.Lookahead, CounterNames: slices.Sorted(slices.Values(document.CounterNames)),
+		Labels: document.Labels,
 	}
 	if keys.hasKey("lookahead") {
 		if err := settings.CheckRange("lookahead", spec.Lookahead, 1, world.MaxSkew); err != nil {
@@ -168,7 +176,8 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 
 func validateKeys(keys keyLocations) error {
 	for _, pair := range requiredKeys {
-		if keys.hasKey(pair[0]) && !keys.hasKey(pair[1]) {
+		hasList := pair[1] == "agents.file" && keys.hasKey(agentListKey)
+		if keys.hasKey(pair[0]) && !keys.hasKey(pair[1]) && !hasList {
 			return settings.NewKeyError(pair[1], "required key is missing")
 		}
 	}
@@ -188,8 +197,8 @@ func (document *document) validateAgentSource(keys keyLocations) error {
 		}
 	case keys.hasKey("agents.generate"):
 		return settings.CheckRange("agents.generate.count", document.Agents.Generate.Count, 1, world.MaxAgentCount)
-	case document.Agents.File == "":
-		return settings.NewKeyError("agents", "one of agents.file, agents.generate and from is required")
+	case document.Agents.File == "" && !keys.hasKey(agentListKey):
+		return settings.NewKeyError("agents", "one of agents.file, agents.list, agents.generate and from is required")
 	}
 	return nil
 }

@@ -12,7 +12,9 @@ const maxJSONValueBytes = 64 << 10
 const changedParamsKey = "param_changes.params"
 
 // jsonValueKeys are the keys that take any value, which the spec holds as compact JSON text.
-var jsonValueKeys = map[string]bool{"params": true, changedParamsKey: true, "model.openai.extra_body": true}
+var jsonValueKeys = map[string]bool{
+	"params": true, changedParamsKey: true, "model.openai.extra_body": true, agentListKey: true,
+}
 
 // isInJSONValue reports whether key is one of jsonValueKeys, or below one.
 func isInJSONValue(key string) bool {
@@ -31,7 +33,7 @@ func (decoder nodeDecoder) encodeJSONValue(key string, node *yaml.Node) (string,
 		return "", err
 	}
 	encoded := strings.TrimSuffix(text.String(), "\n")
-	if len(encoded) > maxJSONValueBytes {
+	if len(encoded) > maxJSONValueBytes && key != agentListKey {
 		return "", decoder.newError(key, node, "has %d bytes as JSON; the limit is %d", len(encoded), maxJSONValueBytes)
 	}
 	return encoded, nil

@@ -32,11 +32,16 @@ type source struct {
 	isOverride bool
 	lines      []string
 	root       *yaml.Node
+	// agentList, unless nil, is missing from lines and root.
+	agentList *agentList
 }
 
 func (source *source) formatLocation(line int) string {
 	if source.isOverride {
 		return source.name
+	}
+	if list := source.agentList; list != nil && line > list.firstLine {
+		line += list.removedLineCount
 	}
 	return fmt.Sprintf("%s:%d", source.name, max(1, line))
 }
@@ -50,14 +55,19 @@ func (source *source) newError(line int, key, format string, arguments ...any) e
 }
 
 func parseFile(path string, content []byte) (*source, error) {
-	if len(content) > maxScenarioBytes {
-		return nil, fmt.Errorf("%s: scenario file exceeds %d bytes", path, maxScenarioBytes)
+	content, list, err := splitAgentList(path, content)
+	if err != nil {
+		return nil, err
 	}
-	content, err := io.ReadAll(newTextReader(bytes.NewReader(content)))
+	if len(content) > maxScenarioBytes {
+		return nil, fmt.Errorf("%s: scenario file exceeds %d bytes, which only %s in JSON may", path,
+			maxScenarioBytes, agentListKey)
+	}
+	content, err = io.ReadAll(newTextReader(bytes.NewReader(content)))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	file := &source{name: path}
+	file := &source{name: path, agentList: list}
 	if err := file.parseText(content); err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ package scenario
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -45,20 +44,20 @@ type Origin struct {
 // Load reads the scenario at path and the agents that it names. Each override
 // has the form "model.timeout=5s" and replaces the file's value for that key.
 func Load(path string, overrides ...string) (*Scenario, error) {
-	file, err := os.Open(path)
+	input, err := ReadInput(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxScenarioBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	return Parse(path, content, overrides...)
+	return input.Parse(overrides...)
 }
 
 // Parse is Load for content in memory. It uses path in errors and to locate agents.file.
 func Parse(path string, content []byte, overrides ...string) (*Scenario, error) {
+	return Input{Name: path, Content: content, Directory: filepath.Dir(path)}.Parse(overrides...)
+}
+
+// Parse is Load for the input.
+func (input Input) Parse(overrides ...string) (*Scenario, error) {
 	var sources []*source
 	var replacedKeys []string
 	for _, text := range overrides {
@@ -68,17 +67,22 @@ func Parse(path string, content []byte, overrides ...string) (*Scenario, error) 
 		}
 		sources, replacedKeys = append(sources, override), append(replacedKeys, listReplacedKeys("", override.root)...)
 	}
-	document, keys, err := decodeDocument(path, content, sources)
+	document, keys, err := decodeDocument(input.Name, input.Content, sources)
 	if err != nil {
 		return nil, err
 	}
 	scenario, err := document.buildScenario(keys)
+	if err == nil {
+		err = input.checkRequestSize(document)
+	}
 	if err == nil && scenario.From == nil {
-		scenario.Agents, err = document.loadAgents(filepath.Dir(path), scenario.Spec)
+		scenario.Agents, err = document.loadAgents(input, keys, scenario.Spec)
 		scenario.Spec.AgentCount = int32(len(scenario.Agents))
 	} else if err == nil && scenario.From.EditsFile != "" {
-		editsPath := resolvePath(filepath.Dir(path), scenario.From.EditsFile)
-		scenario.Edits, err = loadEdits(editsPath, scenario.Spec)
+		var editsPath string
+		if editsPath, err = input.resolvePath("from.edits", scenario.From.EditsFile); err == nil {
+			scenario.Edits, err = loadEdits(editsPath, scenario.Spec)
+		}
 	} else if err == nil && keys.hasKey("from.edits") {
 		err = settings.NewKeyError("from.edits", "is empty; name a file, or set it to null to fork without edits")
 	}
@@ -103,9 +107,11 @@ func (keys keyLocations) classifyLeafKeys() (isOverriddenByKey map[string]bool) 
 	return isOverriddenByKey
 }
 
-func (document *document) loadAgents(directory string, spec *pb.RunSpec) ([]world.Agent, error) {
-	path := document.Agents.File
-	if path == "" {
+func (document *document) loadAgents(input Input, keys keyLocations, spec *pb.RunSpec) ([]world.Agent, error) {
+	if keys.hasKey(agentListKey) {
+		return document.readAgentList(keys, spec)
+	}
+	if document.Agents.File == "" {
 		residents := town.New(spec.GetRules(), document.Model.Stub.Settings)
 		agents := residents.GenerateAgents(spec.Seed, document.Agents.Generate.Count)
 		if _, err := FindUnusableAgent(spec, agents); err != nil {
@@ -113,18 +119,14 @@ func (document *document) loadAgents(directory string, spec *pb.RunSpec) ([]worl
 		}
 		return agents, nil
 	}
-	path = resolvePath(directory, path)
+	path, err := input.resolvePath("agents.file", document.Agents.File)
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, &settings.KeyError{Key: "agents.file", Cause: err}
 	}
 	defer file.Close()
 	return readAgents(path, file, document.Agents.fileLayout, spec)
-}
-
-func resolvePath(directory, path string) string {
-	if filepath.IsAbs(path) {
-		return path
-	}
-	return filepath.Join(directory, path)
 }

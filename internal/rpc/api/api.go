@@ -36,6 +36,9 @@ const (
 // record, each preceded by its length as a uvarint.
 const MaxFrameBytes = 4 << 20
 
+// MaxScenarioBytes bounds a scenario in JSON, with its list of agents.
+const MaxScenarioBytes = 256 << 20
+
 // ErrorResponse is the body of every response whose status is not 200.
 type ErrorResponse struct {
 	Error *Error `json:"error"`
@@ -90,6 +93,8 @@ type RunStatus struct {
 	RerunUsage map[string]float64 `json:"rerun_usage"`
 	// AgentsDigest is the hexadecimal SHA-256 of the submitted initial states and carried messages.
 	AgentsDigest string `json:"agents_digest"`
+	// Labels are those of the latest submission.
+	Labels map[string]string `json:"labels"`
 	// RewindID changes with each rewind.
 	RewindID string `json:"rewind_id"`
 	// Activity is nil if the coordinator did not answer. LastError and StalledSeconds are then unknown.

@@ -160,7 +160,7 @@ func (reader *Reader) ReadTrailer() (*pb.BackupTrailer, error) {
 	settings.RedactModel(later.GetSpec().GetModel())
 	expectedSpec := proto.CloneOf(earlier.GetSpec())
 	expectedSpec.Model, expectedSpec.ParamChanges = later.GetSpec().GetModel(), later.GetSpec().GetParamChanges()
-	expectedSpec.Origin = later.GetSpec().GetOrigin()
+	expectedSpec.Origin, expectedSpec.Labels = later.GetSpec().GetOrigin(), later.GetSpec().GetLabels()
 	if later.GetName() != earlier.GetName() || !proto.Equal(later.GetSpec(), expectedSpec) {
 		return nil, backupfile.NewInvalidError("the header and the trailer describe different runs")
 	}

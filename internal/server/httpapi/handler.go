@@ -9,10 +9,12 @@ import (
 	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
+	"outstep/internal/server/feed"
 	"outstep/internal/server/query"
 	"outstep/internal/server/scrub"
 )
@@ -28,6 +30,10 @@ type Config struct {
 	Dashboard http.Handler
 	// IsSupervised is set if a command such as outstep run has started this server, and stops all servers together.
 	IsSupervised bool
+	// AllowedOrigins has the results of ParseOrigin whose pages may call the API.
+	AllowedOrigins []string
+	// SubmitScenario, unless nil, serves the submissions in JSON.
+	SubmitScenario SubmitScenarioFunc
 }
 
 // serveFunc returns an error only if it has not begun a response.
@@ -44,6 +50,10 @@ type handler struct {
 	waits, submissions *limiter
 	streams, lookups   *memoryBudget
 	viewers            viewerTracker
+	feeds              *feed.Hub
+	eventStreams       *limiter
+	largePages         *memoryBudget
+	scenarioBytes      *semaphore.Weighted
 	// sharedSpecs has the spec of each run's latest waiting read, by UID.
 	sharedSpecs *lru.Cache[uint64, *pb.RunSpec]
 	// runsWithRooms has the UIDs of the runs in whose maps a room has appeared.
@@ -57,6 +67,9 @@ func NewHandler(config Config) http.Handler {
 		streams:     newMemoryBudget("bulk transfers", streamBudgetBytes),
 		lookups:     newMemoryBudget("large records, id lists and live maps", lookupBudgetBytes),
 		submissions: newLimiter("submissions", maxSubmissionCount),
+		feeds:       feed.NewHub(config.Cluster), eventStreams: newLimiter("streams", maxViewerCount),
+		largePages:    newMemoryBudget("large records in streams", largePageBudgetBytes),
+		scenarioBytes: semaphore.NewWeighted(scenarioBudgetBytes),
 	}
 	handler.sharedSpecs, _ = lru.New[uint64, *pb.RunSpec](maxSharedSpecCount) // fails only for a size below 1
 	handler.runsWithRooms, _ = lru.New[uint64, struct{}](maxSharedSpecCount)
@@ -69,6 +82,7 @@ func NewHandler(config Config) http.Handler {
 		{"GET", "/v1/runs/{run}/totals", handler.bindRun(handler.serveTotals)},
 		{"GET", "/v1/runs/{run}/agents", handler.bindRun(handler.serveAgentIDs)},
 		{"GET", "/v1/runs/{run}/snapshots/{t}", handler.bindRun(handler.serveSnapshot)},
+		{"GET", "/v1/runs/{run}/stream", handler.bindRun(handler.serveStream)},
 		{"GET", "/v1/runs/{run}/records", handler.bindRun(handler.serveRecords)},
 		{"POST", "/v1/runs/{run}/scan", handler.bindRun(handler.serveScan)},
 		{"GET", "/v1/runs/{run}/map", handler.bindRun(handler.serveMap)},
@@ -119,6 +133,9 @@ func (handler *handler) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		if handler.IsSupervised {
 			writer.Header().Set("Outstep-Supervised", "1")
 		}
+	}
+	if handler.admitOrigin(writer, request) {
+		return
 	}
 	if err := handler.routeRequest(writer, request); err != nil {
 		writeError(writer, err)

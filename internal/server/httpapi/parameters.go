@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"outstep/internal/rpc/api"
@@ -17,7 +19,9 @@ var parametersByRoute = map[string][]string{
 	"GET /v1/runs/{run}/agents/{id}/outputs":   {"by", "first_step", "last_step"},
 	"GET /v1/runs/{run}/agents/{id}/inbox/{t}": {"by"},
 	"GET /v1/runs/{run}/totals":                {"first_step", "last_step"},
-	"GET /v1/runs/{run}/snapshots/{t}":         {"wait"},
+	"GET /v1/runs/{run}/snapshots/{t}":         {"wait", "fields", "box"},
+	"GET /v1/runs/{run}/stream":                {"first_step", "fields", "box", "agent", "rewind_id"},
+	"PUT /v1/runs/{run}":                       {"allow_model_change"},
 	"GET /v1/runs/{run}/records":               {"first_step", "last_step", "wait"},
 	"GET /v1/runs/{run}/map":                   {"step", "allow_unsaved"},
 	"PUT /v1/runs/{run}/backup":                {"restore_id", "control_version", "request_id"},
@@ -36,6 +40,15 @@ func (route route) listParameters() []string {
 		return append(slices.Clip(names), "uid")
 	}
 	return names
+}
+
+func parseBoolParameter(request *http.Request, name string) (bool, error) {
+	text := cmp.Or(request.URL.Query().Get(name), "false")
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, newError(api.CodeInvalidArgument, "%s must be true or false, got %.50q", name, text)
+	}
+	return value, nil
 }
 
 // checkParameters refuses a query of which the route would ignore a part, and so answer a different request.

@@ -17,6 +17,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/projection"
 	"outstep/internal/server/query"
 	"outstep/internal/world"
 )
@@ -165,9 +166,17 @@ func (handler *handler) serveSnapshot(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	return handler.streamRecords(writer, request, run, step, step,
+	fields, box, err := parseProjection(request)
+	if err != nil {
+		return err
+	}
+	selection := api.Selection{FirstStep: step, LastStep: step, Omitted: projection.FindUnusedParts(fields)}
+	return handler.streamRecords(writer, request, run, selection,
 		"application/x-ndjson", func(buffer []byte, record *world.Record, _ []byte) []byte {
-			return append(world.AppendRecordJSON(buffer, ids[record.Agent], record, ids), '\n')
+			if !box.Contains(record.Position) {
+				return buffer
+			}
+			return append(projection.AppendJSON(buffer, fields, record, ids), '\n')
 		})
 }
 
@@ -177,7 +186,8 @@ func (handler *handler) serveRecords(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	return handler.streamRecords(writer, request, run, firstStep, lastStep, "application/octet-stream",
+	selection := api.Selection{FirstStep: firstStep, LastStep: lastStep}
+	return handler.streamRecords(writer, request, run, selection, "application/octet-stream",
 		func(buffer []byte, _ *world.Record, encoded []byte) []byte { return appendFrame(buffer, encoded) })
 }
 
@@ -197,9 +207,10 @@ func explainScanError(err error, lastStep world.Step) error {
 }
 
 func (handler *handler) streamRecords(
-	writer http.ResponseWriter, request *http.Request, run *pb.Run, firstStep, lastStep world.Step,
+	writer http.ResponseWriter, request *http.Request, run *pb.Run, selection api.Selection,
 	contentType string, appendRecord func(buffer []byte, record *world.Record, encoded []byte) []byte,
 ) error {
+	firstStep, lastStep := selection.FirstStep, selection.LastStep
 	if err := checkAbortable(request); err != nil {
 		return err
 	}
@@ -208,7 +219,7 @@ func (handler *handler) streamRecords(
 	}
 	return handler.writeStream(writer, request, run, 0, contentType, func(ctx context.Context, output io.Writer) error {
 		var buffer []byte
-		err := handler.Cluster.ScanRecords(ctx, run, firstStep, lastStep, api.Omission{},
+		err := handler.Cluster.ScanRecords(ctx, run, firstStep, lastStep, selection.Omitted,
 			func(record *world.Record, encoded []byte) error {
 				buffer = appendRecord(buffer[:0], record, encoded)
 				_, err := output.Write(buffer)
@@ -230,10 +241,9 @@ var errRoomsNotReserved = errors.New("the map has rooms, for which no memory is 
 // serveMap writes the positions at ?step. Without it, it writes the latest
 // positions of an active run, and those at the lowest clock of an ended one.
 func (handler *handler) serveMap(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
-	unsavedText := cmp.Or(request.URL.Query().Get("allow_unsaved"), "false")
-	allowsUnsaved, err := strconv.ParseBool(unsavedText)
+	allowsUnsaved, err := parseBoolParameter(request, "allow_unsaved")
 	if err != nil {
-		return newError(api.CodeInvalidArgument, "allow_unsaved must be true or false, got %.50q", unsavedText)
+		return err
 	}
 	// Most runs have no rooms. The first map that has any is discarded, and read again with the larger reservation.
 	if _, hasRooms := handler.runsWithRooms.Get(run.GetUid()); !hasRooms {

@@ -87,6 +87,12 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 	if err := settings.ValidateRunName(request.PathValue("run")); err != nil {
 		return newError(api.CodeInvalidArgument, "%v", err)
 	}
+	if hasJSONBody(request) && handler.SubmitScenario != nil {
+		return handler.serveScenario(writer, request)
+	}
+	if request.URL.Query().Has("allow_model_change") {
+		return newError(api.CodeInvalidArgument, "allow_model_change needs Content-Type: %s", jsonContentType)
+	}
 	coordinator, err := handler.Cluster.GetCoordinator()
 	if err != nil {
 		return err
@@ -160,7 +166,8 @@ func forwardFrames(
 		}
 		if err != nil {
 			return newError(api.CodeInvalidArgument,
-				"the body is not a sequence of length-delimited SubmitRequest messages: %v", err)
+				"the body is not a sequence of length-delimited SubmitRequest messages: %v; "+
+					"a scenario needs Content-Type: %s", err, jsonContentType)
 		}
 		frame.Name = request.PathValue("run")
 		if send(frame) != nil {

@@ -136,7 +136,7 @@ func buildStatus(
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{}, Budget: spec.GetModel().GetBudget(),
 	}
 	result.AgentsDigest = fmt.Sprintf("%x", run.GetAgentsDigest())
-	result.RewindID = fmt.Sprintf("%016x", run.GetRewindGeneration())
+	result.RewindID, result.Labels = formatRewindID(run), spec.GetLabels()
 	result.TimeFraction = result.EstimateTimeFraction()
 	if run.IsActive() {
 		result.PauseStep = world.Step(run.GetPauseStep())

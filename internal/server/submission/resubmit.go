@@ -28,6 +28,7 @@ var (
 		"model.dispatch_order", "model.max_usage_per_second", "model.max_usage_per_call", "model.calls_per_endpoint",
 		"model.openai.prompt_cache_key", "model.openai.served_models", "model.openai.context_tokens",
 		"model.openai.stream", "model.openai.allow_prose",
+		"labels",
 		"param_changes", // The coordinator checks their steps.
 		"origin",        // The digest of the agents decides.
 	}

@@ -68,6 +68,7 @@ func ValidatePartialSpec(spec *pb.RunSpec) error {
 		CheckRange("model.dispatch_order", model.GetDispatchOrder(),
 			pb.DispatchOrder_DISPATCH_ORDER_AUTO, pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP),
 		validateParams(spec.GetParams()),
+		validateLabels(spec.GetLabels()),
 		validateEffects(spec),
 		validateTimeouts(model),
 		validateUsageLimits("model.budget", model.GetBudget()),

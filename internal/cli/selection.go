@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"outstep/internal/cli/client"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world/settings"
+)
+
+const selectionUsage = "(ID... | --label KEY=VALUE)"
+
+// runSelection names runs by their ids or by their labels.
+type runSelection struct {
+	ids []string
+	// labels has pairs of a key and a value, all of which a run must have.
+	labels [][2]string
+}
+
+// register makes the command's arguments the ids. Unless isOptional, the command needs ids or labels.
+func (selection *runSelection) register(command *cobra.Command, isOptional bool) {
+	command.Flags().Func("label", "select the runs with the label `KEY=VALUE`; if repeated, with all of them",
+		func(text string) error {
+			key, value, hasValue := strings.Cut(text, "=")
+			if !hasValue {
+				return errors.New("expected KEY=VALUE")
+			}
+			selection.labels = append(selection.labels, [2]string{key, value})
+			return nil
+		})
+	command.ValidArgsFunction = cobra.NoFileCompletions
+	command.Args = func(_ *cobra.Command, ids []string) error {
+		switch {
+		case len(ids) > 0 && len(selection.labels) > 0:
+			return errors.New("pass either ids or --label")
+		case len(ids)+len(selection.labels) == 0 && !isOptional:
+			return errors.New("pass the ids of the runs, or --label")
+		}
+		isListed := map[string]bool{}
+		for _, id := range ids {
+			if err := settings.ValidateRunName(id); err != nil {
+				return err
+			}
+			if !isListed[id] {
+				selection.ids, isListed[id] = append(selection.ids, id), true
+			}
+		}
+		return nil
+	}
+}
+
+// findRuns fails for an id that names no run. Without ids and labels, it returns all runs.
+func (selection *runSelection) findRuns(ctx context.Context, cluster *client.Client) ([]*api.RunStatus, error) {
+	if len(selection.ids) == 0 {
+		list, err := cluster.ListRuns(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return slices.DeleteFunc(list.Runs, func(run *api.RunStatus) bool {
+			return slices.ContainsFunc(selection.labels, func(label [2]string) bool {
+				value, exists := run.Labels[label[0]]
+				return !exists || value != label[1]
+			})
+		}), nil
+	}
+	runs := make([]*api.RunStatus, len(selection.ids))
+	return runs, forEachRun(selection.ids, func(index int, id string) (err error) {
+		runs[index], err = cluster.GetRun(ctx, api.RunReference{ID: id})
+		return err
+	})
+}
+
+// requireRuns is findRuns for a command that acts on the runs, to which a misspelled label must not look like success.
+func (selection *runSelection) requireRuns(ctx context.Context, cluster *client.Client) ([]*api.RunStatus, error) {
+	runs, err := selection.findRuns(ctx, cluster)
+	if err == nil && len(runs) == 0 {
+		err = errors.New("no run has all the labels of --label")
+	}
+	return runs, err
+}
+
+// maxConcurrentRunCount bounds the requests that one command has in flight.
+const maxConcurrentRunCount = 16
+
+// forEachRun visits every run, also after a failure, and returns the distinct errors in order.
+func forEachRun[Run any](runs []Run, visit func(index int, run Run) error) error {
+	failures := make([]error, len(runs))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRunCount)
+	for index, run := range runs {
+		group.Go(func() error {
+			failures[index] = visit(index, run)
+			return nil
+		})
+	}
+	_ = group.Wait()
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	return errors.Join(slices.CompactFunc(failures, func(a, b error) bool { return a.Error() == b.Error() })...)
+}
+
+// bindRuns makes command connect to a cluster and call execute for each selected run. prepare, unless nil, sees
+// all of them first. An unknown id fails the command before any run is changed.
+func bindRuns(
+	command *cobra.Command, prepare func(context.Context, []*api.RunStatus) error,
+	execute func(context.Context, openRun) error,
+) *connectionFlags {
+	flags, selection := &connectionFlags{}, &runSelection{}
+	flags.register(command)
+	selection.register(command, false)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.useConnection(command.Context(), func(ctx context.Context, opened connection) error {
+			runs, err := selection.requireRuns(ctx, opened.Client)
+			if err == nil && prepare != nil {
+				err = prepare(ctx, runs)
+			}
+			if err != nil {
+				return err
+			}
+			return forEachRun(runs, func(_ int, run *api.RunStatus) error {
+				// A label also selects runs that have ended, which are as stopped as they can be.
+				if len(selection.labels) > 0 && run.HasEnded() && command.Name() != "delete" {
+					return nil
+				}
+				err := execute(ctx, openRun{opened, run})
+				if err != nil && len(runs) > 1 {
+					err = fmt.Errorf("%s: %w", run.ID, err)
+				}
+				return err
+			})
+		})
+	}
+	return flags
+}
+
+func formatLabels(labels map[string]string) string {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		pairs = append(pairs, key+"="+labels[key])
+	}
+	return strings.Join(pairs, ", ")
+}

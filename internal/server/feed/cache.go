@@ -1,0 +1,202 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/rpc/api"
+	"outstep/internal/server/query"
+	"outstep/internal/world"
+)
+
+const (
+	maxCacheBytes = 128 << 20
+	// One scan ends at a page's end after maxScanBytes, or at a step's end after minScanBytes or maxScanStepCount.
+	minScanBytes, maxScanBytes = 1 << 20, 4 << 20
+	maxScanStepCount           = 256
+	// maxReadCount bounds the concurrent reads of each of two kinds, and so their memory.
+	maxReadCount = 4
+	// maxLiveLag is the distance from the complete step up to which a read does not queue behind replays.
+	maxLiveLag = 8
+)
+
+var errScanFull = errors.New("the scan has read enough pages")
+
+// pageKey names the page that begins at a record. Each page is cut by the same rule, so all viewers have equal keys.
+type pageKey struct {
+	feedID  uint64
+	first   world.AgentStep
+	omitted api.Omission
+	// isSingleAgent selects a page with only that record, which need not belong to a complete step.
+	isSingleAgent bool
+}
+
+// pageRead is one read, which all viewers of its first page await.
+type pageRead struct {
+	// done is closed once the other fields are final. Both are nil if a single agent has not saved the step.
+	done chan struct{}
+	page *Page
+	err  error
+}
+
+// pageCache holds the most recently used pages of all feeds.
+type pageCache struct {
+	cluster                *query.Cluster
+	liveReads, replayReads *semaphore.Weighted
+
+	// mutex guards the fields below.
+	mutex     sync.Mutex
+	pages     *simplelru.LRU[pageKey, *Page]
+	usedBytes int
+	reads     map[pageKey]*pageRead
+}
+
+func newPageCache(cluster *query.Cluster) *pageCache {
+	cache := &pageCache{
+		cluster: cluster, reads: map[pageKey]*pageRead{},
+		liveReads: semaphore.NewWeighted(maxReadCount), replayReads: semaphore.NewWeighted(maxReadCount),
+	}
+	// NewLRU fails only for a size below 1.
+	cache.pages, _ = simplelru.NewLRU(math.MaxInt, func(_ pageKey, page *Page) { cache.usedBytes -= page.CountBytes() })
+	return cache
+}
+
+// findPage returns the page if it is cached, and otherwise a read of it.
+func (cache *pageCache) findPage(feed *feed, latest *progress, key pageKey) (*Page, *pageRead) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if page, isCached := cache.pages.Get(key); isCached {
+		return page, nil
+	}
+	if cache.reads[key] == nil {
+		cache.reads[key] = &pageRead{done: make(chan struct{})}
+		go cache.readPages(feed.ctx, latest, key, cache.reads[key])
+	}
+	return nil, cache.reads[key]
+}
+
+func (cache *pageCache) readPages(ctx context.Context, latest *progress, key pageKey, read *pageRead) {
+	permits := cache.replayReads
+	if key.first.Step >= latest.completeStep-maxLiveLag {
+		permits = cache.liveReads
+	}
+	var pages []*Page
+	if key.isSingleAgent {
+		pages, read.err = cache.readRecord(ctx, latest, key, permits)
+	} else if read.err = permits.Acquire(ctx, 1); read.err == nil {
+		pages, read.err = cache.scanPages(ctx, latest, key)
+		permits.Release(1)
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	defer close(read.done)
+	delete(cache.reads, key)
+	if len(pages) == 0 || ctx.Err() != nil {
+		return
+	}
+	read.page = pages[0]
+	for _, page := range pages {
+		cache.pages.Remove(key)
+		cache.pages.Add(key, page)
+		cache.usedBytes += page.CountBytes()
+		key = key.getSuccessor(page)
+	}
+	for cache.usedBytes > maxCacheBytes {
+		cache.pages.RemoveOldest()
+	}
+}
+
+// getSuccessor returns the key that follows page, whose key this is.
+func (key pageKey) getSuccessor(page *Page) pageKey {
+	if page.EndsStep {
+		key.first.Step++
+	}
+	if !key.isSingleAgent {
+		key.first.Agent = page.nextAgent
+	}
+	return key
+}
+
+// readRecord waits for the record for a while, and takes a permit only to read a large one.
+func (cache *pageCache) readRecord(
+	ctx context.Context, latest *progress, key pageKey, permits *semaphore.Weighted,
+) ([]*Page, error) {
+	var permitCount int64
+	defer func() { permits.Release(permitCount) }()
+	acquirePermit := func(int) (err error) {
+		if err = permits.Acquire(ctx, 1-permitCount); err == nil {
+			permitCount = 1
+		}
+		return err
+	}
+	wait := maxPollInterval
+	if latest.hasEnded {
+		wait = 0
+	}
+	record, err := cache.cluster.GetRecord(query.WithReserveFunc(ctx, acquirePermit), latest.run, key.first, wait)
+	switch isUnsaved := status.Code(err) == codes.FailedPrecondition; {
+	case isUnsaved && latest.hasEnded:
+		return nil, io.EOF
+	case isUnsaved:
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	page := &Page{Step: record.Step, BeginsStep: true, EndsStep: true}
+	page.addRecord(record.Position, world.AppendRecord(nil, record))
+	return []*Page{page}, nil
+}
+
+// scanPages returns the page of key and some of its successors. A step without agents has one empty page.
+func (cache *pageCache) scanPages(ctx context.Context, latest *progress, key pageKey) (pages []*Page, err error) {
+	page, scannedBytes := &Page{Step: key.first.Step, BeginsStep: key.first.Agent == 0}, 0
+	endStepsBefore := func(step world.Step) {
+		for page.Step < step {
+			page.EndsStep = true
+			pages, page = append(pages, page), &Page{Step: page.Step + 1, BeginsStep: true}
+		}
+	}
+	addRecord := func(record *world.Record, encoded []byte) error {
+		if record.Step > page.Step {
+			if endStepsBefore(record.Step); scannedBytes >= minScanBytes {
+				return errScanFull
+			}
+		} else if len(page.records) >= pageBytes {
+			page.nextAgent = record.Agent
+			pages, page = append(pages, page), &Page{Step: page.Step}
+			if scannedBytes >= maxScanBytes {
+				return errScanFull
+			}
+		}
+		page.addRecord(record.Position, encoded)
+		scannedBytes += len(encoded)
+		return nil
+	}
+	lastStep := min(latest.completeStep, key.first.Step+maxScanStepCount-1)
+	switch err := cache.cluster.ScanRecordsFrom(ctx, latest.run, key.first, lastStep, key.omitted, addRecord); {
+	case err == nil:
+		endStepsBefore(lastStep + 1)
+	case !errors.Is(err, errScanFull):
+		return nil, err
+	}
+	return pages, nil
+}
+
+// removeFeed frees the pages of a feed whose context has ended.
+func (cache *pageCache) removeFeed(feedID uint64) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for _, key := range cache.pages.Keys() {
+		if key.feedID == feedID {
+			cache.pages.Remove(key)
+		}
+	}
+}

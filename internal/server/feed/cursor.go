@@ -1,0 +1,115 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+// Selection names the records that a viewer follows.
+type Selection struct {
+	FirstStep world.Step
+	// Agent, unless nil, selects one agent, whose records do not wait for those of the others.
+	Agent   *world.AgentIndex
+	Omitted api.Omission
+}
+
+// Cursor is one viewer's position in a feed. It is not safe for concurrent use.
+type Cursor struct {
+	hub  *Hub
+	feed *feed
+	next pageKey
+	// read is the pending read of next, or nil.
+	read *pageRead
+}
+
+// OpenCursor returns a cursor that sees every step that was complete before the call. The caller must close it.
+func (hub *Hub) OpenCursor(ctx context.Context, run *pb.Run, selection Selection) (*Cursor, error) {
+	joined := hub.joinFeed(run)
+	cursor := &Cursor{hub: hub, feed: joined, next: pageKey{
+		feedID: joined.id, first: world.AgentStep{Step: selection.FirstStep}, omitted: selection.Omitted,
+	}}
+	if selection.Agent != nil {
+		cursor.next.first.Agent, cursor.next.omitted, cursor.next.isSingleAgent = *selection.Agent, api.Omission{}, true
+	}
+	if _, err := joined.waitForNewPoll(ctx); err != nil {
+		cursor.Close()
+		return nil, err
+	}
+	return cursor, nil
+}
+
+// Close releases the feed.
+func (cursor *Cursor) Close() { cursor.hub.leaveFeed(cursor.feed) }
+
+// IsEnding reports whether the run is completed or canceled, so that ReadPage waits for no call.
+func (cursor *Cursor) IsEnding() bool {
+	latest := cursor.feed.latest.Load()
+	return latest.hasEnded || latest.run.GetState() == pb.RunState_RUN_STATE_CANCELED
+}
+
+// ReadPage returns the next page, or nil if that is not at hand within timeout. It returns io.EOF after the last
+// page of a completed or canceled run.
+func (cursor *Cursor) ReadPage(ctx context.Context, timeout time.Duration) (*Page, error) {
+	var expiry <-chan time.Time
+	for feed := cursor.feed; feed.ctx.Err() == nil; {
+		latest := feed.latest.Load()
+		lastStep := latest.completeStep
+		if cursor.next.isSingleAgent {
+			lastStep = world.Step(latest.run.GetSpec().GetSteps())
+		}
+		var change <-chan struct{} = latest.superseded
+		var page *Page
+		switch {
+		case cursor.read != nil:
+		case cursor.next.first.Step <= lastStep:
+			page, cursor.read = cursor.hub.pages.findPage(feed, latest, cursor.next)
+		case latest.hasEnded:
+			return nil, io.EOF
+		}
+		if page != nil {
+			cursor.next = cursor.next.getSuccessor(page)
+			return page, nil
+		}
+		if cursor.read != nil {
+			change = cursor.read.done
+		}
+		if expiry == nil {
+			expiry = time.After(timeout)
+		}
+		select {
+		case <-change:
+			if page, err := cursor.finishRead(); page != nil || err != nil {
+				return page, err
+			}
+		case <-feed.ctx.Done():
+		case <-expiry:
+			return nil, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, context.Cause(cursor.feed.ctx)
+}
+
+// finishRead takes the outcome of a read that is done, if the cursor has one.
+func (cursor *Cursor) finishRead() (*Page, error) {
+	read := cursor.read
+	cursor.read = nil
+	switch {
+	case read == nil:
+		return nil, nil
+	case cursor.feed.ctx.Err() != nil:
+		return nil, context.Cause(cursor.feed.ctx)
+	case errors.Is(read.err, io.EOF) && !cursor.feed.latest.Load().hasEnded: // The run has been extended.
+		return nil, nil
+	case read.page != nil:
+		cursor.next = cursor.next.getSuccessor(read.page)
+	}
+	return read.page, read.err
+}

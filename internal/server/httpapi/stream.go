@@ -1,0 +1,202 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/projection"
+	"outstep/internal/server/feed"
+	"outstep/internal/world"
+)
+
+const (
+	maxViewerCount  = 4096
+	commentInterval = 15 * time.Second
+	// maxUnreservedPageBytes is the size of a page above which a viewer reserves memory in largePageBudgetBytes.
+	maxUnreservedPageBytes = 256 << 10
+	largePageBudgetBytes   = 128 << 20
+)
+
+// parseProjection reads the query parameters "fields" and "box".
+func parseProjection(request *http.Request) (fields []*projection.Field, box projection.Box, err error) {
+	parameters := request.URL.Query()
+	var names []string
+	if parameters.Has("fields") {
+		names = strings.Split(parameters.Get("fields"), ",")
+	}
+	if fields, err = projection.SelectFields(names); err != nil {
+		return nil, box, newError(api.CodeInvalidArgument, "fields: %.500v", err)
+	}
+	if box, err = projection.ParseBox(parameters.Get("box")); err != nil {
+		return nil, box, newError(api.CodeInvalidArgument, "box: %v", err)
+	}
+	return fields, box, nil
+}
+
+// parseFirstStreamStep accepts steps above the run's last, since the run may be extended.
+func parseFirstStreamStep(request *http.Request, run *pb.Run) (world.Step, error) {
+	name, text, offset := "first_step", cmp.Or(request.URL.Query().Get("first_step"), "0"), uint64(0)
+	if lastEventID := request.Header.Get("Last-Event-ID"); lastEventID != "" {
+		name, text, offset = "Last-Event-ID", lastEventID, 1
+	}
+	step, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, newError(api.CodeInvalidArgument, "%s must be a non-negative integer, got %.50q", name, text)
+	}
+	return max(world.Step(min(step+offset, world.MaxStep+1)), world.Step(run.GetSpec().GetFirstStep())), nil
+}
+
+func formatRewindID(run *pb.Run) string { return fmt.Sprintf("%016x", run.GetRewindGeneration()) }
+
+// serveStream sends one server-sent event for each step.
+func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	ctx, parameters := request.Context(), request.URL.Query()
+	fields, box, projectionErr := parseProjection(request)
+	firstStep, stepErr := parseFirstStreamStep(request, run)
+	if err := cmp.Or(checkAbortable(request), projectionErr, stepErr); err != nil {
+		return err
+	}
+	if id := parameters.Get("rewind_id"); id != "" && id != formatRewindID(run) {
+		return feed.ErrRewound
+	}
+	selection := feed.Selection{FirstStep: firstStep, Omitted: projection.FindUnusedParts(fields)}
+	if parameters.Has("agent") {
+		agent, err := handler.Cluster.FindAgent(ctx, getUID(run), parameters.Get("agent"))
+		if err != nil {
+			return err
+		}
+		selection.Agent = &agent
+	}
+	ids, err := handler.Cluster.GetAgentIDs(ctx, getUID(run))
+	if err != nil {
+		return err
+	}
+	handler.shareSpec(run)
+	return handler.eventStreams.runLimited(request, func() error {
+		cursor, err := handler.feeds.OpenCursor(ctx, run, selection)
+		if err != nil {
+			return err
+		}
+		defer cursor.Close()
+		stream := &eventStream{
+			cursor: cursor, fields: fields, box: box, ids: ids, commentInterval: commentInterval,
+			response: newBudgetedResponse(writer, request, handler.largePages),
+		}
+		if request.Header.Get("Prefer") == "processing" {
+			stream.commentInterval = interimInterval
+		}
+		return stream.serveEvents(ctx)
+	})
+}
+
+// eventStream is the response to one viewer.
+type eventStream struct {
+	cursor          *feed.Cursor
+	fields          []*projection.Field
+	box             projection.Box
+	ids             world.AgentIDs
+	commentInterval time.Duration
+	response        *budgetedResponse
+
+	output io.Writer
+	buffer []byte
+	record world.Record
+	// isInEvent is set between the first and the last page of a step, and hasRecord once that event has a record.
+	isInEvent, hasRecord bool
+}
+
+func (stream *eventStream) serveEvents(ctx context.Context) error {
+	defer stream.response.releaseBytes()
+	// An ended run has its next page or none, and the status must say which.
+	var first *feed.Page
+	for first == nil && stream.cursor.IsEnding() {
+		var err error
+		if first, err = stream.cursor.ReadPage(ctx, time.Second); errors.Is(err, io.EOF) {
+			stream.response.WriteHeader(http.StatusNoContent)
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	stream.response.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back.
+	return writeBody(stream.response, "text/event-stream", func(output io.Writer) error {
+		if stream.output = output; stream.response.request.Method == http.MethodHead {
+			return nil
+		}
+		return stream.writeEvents(ctx, first)
+	})
+}
+
+// writeEvents begins with page, unless that is nil. It sends what it has before each wait.
+func (stream *eventStream) writeEvents(ctx context.Context, page *feed.Page) (err error) {
+	for commentTime := time.Now(); err == nil; {
+		if !stream.isInEvent && !time.Now().Before(commentTime) {
+			stream.buffer, commentTime = append(stream.buffer, ":\n\n"...), time.Now().Add(stream.commentInterval)
+		}
+		if page != nil {
+			if err = stream.writePage(page); err == nil {
+				page, err = stream.cursor.ReadPage(ctx, 0)
+			}
+		} else if err = stream.flushBuffer(); err == nil {
+			page, err = stream.cursor.ReadPage(ctx, max(time.Until(commentTime), stream.commentInterval/100))
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	stream.buffer = append(stream.buffer, "event: end\ndata: {}\n\n"...) // Browsers drop an event without data.
+	return stream.flushBuffer()
+}
+
+// writePage relies on compact JSON, which has no line break.
+func (stream *eventStream) writePage(page *feed.Page) error {
+	isLarge := page.CountBytes() > maxUnreservedPageBytes
+	if isLarge {
+		if err := stream.response.reserveMemory(2 * page.CountBytes()); err != nil {
+			return err
+		}
+		defer stream.response.releaseBytes()
+	}
+	if page.BeginsStep {
+		stream.buffer = strconv.AppendInt(append(stream.buffer, "id: "...), int64(page.Step), 10)
+		stream.buffer, stream.isInEvent, stream.hasRecord = append(stream.buffer, "\ndata: ["...), true, false
+	}
+	err := page.VisitRecords(stream.box, &stream.record, func() {
+		if stream.hasRecord {
+			stream.buffer = append(stream.buffer, ',')
+		}
+		stream.buffer = projection.AppendJSON(stream.buffer, stream.fields, &stream.record, stream.ids)
+		stream.hasRecord = true
+	})
+	stream.record = world.Record{Usage: stream.record.Usage} // It would keep the page in memory.
+	if page.EndsStep {
+		stream.buffer, stream.isInEvent = append(stream.buffer, "]\n\n"...), false
+	}
+	if err != nil || len(stream.buffer) < streamBufferBytes/2 {
+		return err
+	}
+	return stream.flushBuffer()
+}
+
+func (stream *eventStream) flushBuffer() error {
+	if len(stream.buffer) == 0 {
+		return nil
+	}
+	_, err := stream.output.Write(stream.buffer)
+	if stream.buffer = stream.buffer[:0]; cap(stream.buffer) > maxUnreservedPageBytes {
+		stream.buffer = nil
+	}
+	if err != nil {
+		return err
+	}
+	return http.NewResponseController(stream.response).Flush()
+}

@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/cli/localcluster"
+)
+
+// startGatedModel holds the calls for steps 11 to 20 until the first gate is closed, and so on.
+func startGatedModel(t *testing.T, gateCount int) (model *mockModel, gates []chan struct{}) {
+	const stepsPerGate = 10
+	for range gateCount {
+		gates = append(gates, make(chan struct{}))
+	}
+	return startModel(t, func(call *call) {
+		if call.Step > stepsPerGate {
+			call.waitForRelease(gates[(call.Step-1)/stepsPerGate-1])
+		}
+		respondWithChecksum(call)
+	}), gates
+}
+
+func TestAStreamHasTheRecordsOfTheExport(t *testing.T) {
+	forEachShardCount(t, func(t *testing.T, cluster *cluster) {
+		run := cluster.submitRun(t, startModel(t, respondWithChecksum).writeScenario(t, 20, buildAgentLines(30)...))
+		follower := run.startCommand("export", "--follow")
+		require.Equal(t, run.waitAndExport(), follower.requireExit(0))
+		for _, selection := range [][]string{
+			{"--fields", "private,id", "--box", "5,0,30,9", "--steps", "3:17"}, {"--agent", "a07"}, {"--steps", "last"},
+		} {
+			require.Equal(t, run.runCommand("export", selection...),
+				run.runCommand("export", append(selection, "--follow")...))
+		}
+
+		snapshot := strings.Fields(run.fetchBody("/snapshots/20?fields=id,x&box=0,0,30,30"))
+		require.NotEmpty(t, snapshot)
+		require.Equal(t,
+			fmt.Sprintf(":\n\nid: 20\ndata: [%s]\n\nevent: end\ndata: {}\n\n", strings.Join(snapshot, ",")),
+			run.fetchBody("/stream?first_step=20&fields=id,x&box=0,0,30,30"))
+		status, _ := cluster.fetchPath(t, "/v1/runs/"+run.id+"/stream?first_step=21")
+		require.Equal(t, http.StatusNoContent, status)
+	})
+}
+
+func TestAFollowerMissesAndRepeatsNothingWhileEachServerIsKilled(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 1, SlotCount: 64})
+	model, gates := startGatedModel(t, len(cluster.Servers))
+	run := cluster.submitRun(t, model.writeScenario(t, 40, buildAgentLines(30)...))
+	follower := run.startCommand("export", "--follow")
+	for index, server := range cluster.Servers {
+		waitUntil(t, "the follower has the last ungated step", func() bool {
+			return strings.Contains(follower.stdout.String(), fmt.Sprintf(`"step":%d,`, 10*(index+1)))
+		})
+		close(gates[index])
+		server.Kill()
+		require.NoError(t, server.Restart())
+	}
+	require.Equal(t, run.waitAndExport(), follower.requireExit(0))
+}
+
+func TestAFollowerLetsAnInterruptedLocalRunExit(t *testing.T) {
+	t.Parallel()
+	model, gates := startGatedModel(t, 1)
+	scenario, directory := model.writeScenario(t, 20, buildAgentLines(3)...), filepath.Join(t.TempDir(), "data")
+	owner := startOutstep(t, "run", scenario, "--data-dir", directory, "--workers", "1")
+	owner.waitForOutput("(Dashboard:)")
+	follower := startOutstep(t, "export", "town", "--follow", "--data-dir", directory)
+	waitUntil(t, "the follower has step 10", func() bool {
+		return strings.Contains(follower.stdout.String(), `"step":10,`)
+	})
+	owner.signalGroup(syscall.SIGINT)
+	owner.waitForOutput("(Saving the calls in flight)")
+	close(gates[0])
+	owner.requireExit(1)
+	records := follower.requireExit(1, "no process is executing it")
+	require.Equal(t, runOutstep(t, "export", "town", "--data-dir", directory), records)
+}
