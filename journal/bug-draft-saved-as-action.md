@@ -71,3 +71,20 @@ A distant heading with any other word is still missed, so `TestADraftIsRefusedSo
 change found. The first is now refused. Matching the second also refused an ordinary decision below two compared options, so that attempt was undone.
 `TestReply_ANegatedFinalLabelEndsNoDraftSection` and `TestReply_AnActionBelowComparedOptionsIsAccepted` cover both. A draft below such an option, below the
 list item `- Draft: 1`, or below a sentence that mentions `<final>`, is still saved. `TestReply_ObjectDirectlyBelowABoldOptionIsRefused` is expected to fail.
+
+## The rule that replaced all of this
+
+Each of the nine corrections above moved the boundary between harmless prose and a draft, and the next tester crossed it from one side or the other. The
+boundary is one of meaning, so no list can hold it. The reply now has no prose at all: after reasoning markers and one code fence it is exactly one object,
+in every revision. `allow_prose` is the user's statement that the model's prose is harmless, and then no text is interpreted. `label.go`, its word
+lists in eleven languages, and all regular expressions of the reply parser but two are deleted, together with the tests of their boundaries that are named above.
+`TestParseReply_AcceptsProseOnlyWithAllowProse` and `TestParseReply_RefusesAnyTextBesideTheObject` replace them.
+
+| Option | Why not |
+| --- | --- |
+| Apply the rule only in a new revision | Older runs would keep saving drafts, and the lists would have to stay. |
+| Keep the lists under `allow_prose` | They would still refuse harmless labels, with no setting left to accept them. |
+| Accept `<answer>` and `</s>` | That is a list again. A server that leaks such tokens needs `allow_prose`. |
+
+**Cost.** A run without `structured_output` whose model wrote a sentence before the object now pays for a retry, which asks for the object alone, or pauses
+with a reason that names `allow_prose`. That hint is cut from the retry's prompt. `verify --rerun` of such an older run needs the setting too.

@@ -38,7 +38,7 @@ func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing
 			openaitest.WriteCompletion(writer, action[:10], "length")
 		default:
 			openaitest.WriteCompletion(writer,
-				"<think>My key is "+apiKey+".</think>\n```json\n"+action+"\n```\nAnything else?", "stop")
+				"<think>My key is "+apiKey+".</think>\n```json\n"+action+"\n```\n", "stop")
 		}
 	}))
 	defer mock.Close()

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestReplyToATruncatedPromptIsNotSaved(t *testing.T) {
@@ -189,5 +188,6 @@ func TestDraftLabelInAnotherLanguageIsRecognized(t *testing.T) {
 
 func TestSentenceThatAnnouncesADraftInAnotherLanguageIsRecognized(t *testing.T) {
 	status := startCluster(t).runWithLabeledReply("Das ist nur ein erster Entwurf.")
-	require.Zero(knownbug.ExpectFailure(t), status.SavedSteps, "saved drafts")
+	require.Zero(t, status.SavedSteps, "saved drafts")
+	require.Contains(t, status.Reason, "model.openai.allow_prose")
 }

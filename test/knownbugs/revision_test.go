@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestDraftLabelInAnotherLanguageIsRecognizedInRevision2(t *testing.T) {
@@ -15,5 +13,5 @@ func TestDraftLabelInAnotherLanguageIsRecognizedInRevision2(t *testing.T) {
 	model := startModel(t, func(*modelCall) any { return buildCompletion("Erster Entwurf:\n" + `{"say":"Hello."}`) })
 	settings := model.buildOpenAISettings(object{"structured_output": false, "revision": 2})
 	status := c.runUntilStop("town", buildScenario(buildAgents(1, nil), 1, settings))
-	require.Zero(knownbug.ExpectFailure(t), status.SavedSteps, "saved drafts")
+	require.Zero(t, status.SavedSteps, "saved drafts")
 }

@@ -48,6 +48,8 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 			failure.Message, failure.IsTruncationProbe, failure.isReadByRetry = verdict.Error(), true, true
 		} else if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
 			failure.Message = pending.NumberError(explainCompletionRefusal(target, failure)+failure.Message, false)
+		} else if failure.Status == http.StatusInternalServerError || failure.Status == http.StatusNotImplemented {
+			failure.Message = openai.SuggestSetting(failure.Response) + failure.Message
 		}
 		if failure.MayBeBilled() {
 			failure.Usage = openai.ParseUsage(failure.Response)

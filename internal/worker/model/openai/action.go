@@ -29,8 +29,7 @@ type replyFormat struct {
 	maxIdleSteps    world.Step
 	maxMessageCount int
 	revision        int32
-	// agentID may label the reply. It is set only while one is parsed.
-	agentID string
+	allowsProse     bool
 }
 
 func (format replyFormat) allowsIdleSteps() bool { return format.maxIdleSteps > 0 }

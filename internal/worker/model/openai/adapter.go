@@ -63,6 +63,7 @@ func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 	format := replyFormat{
 		rules: spec.GetRules(), maxIdleSteps: world.Step(options.GetMaxIdleSteps()),
 		maxMessageCount: int(options.GetMaxMessages()), revision: options.GetRevision(),
+		allowsProse: options.GetAllowProse(),
 	}
 	fixedFields, fieldError := buildFixedFields(options, format)
 	budgetError := validateBudget(spec.GetModel().GetBudget())

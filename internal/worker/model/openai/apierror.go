@@ -36,9 +36,12 @@ var (
 		`credit_balance_exhausted|spend_limit_exceeded|exceeded_current_quota|terminal_quota|payment_required`)
 	// paymentPattern matches the messages that make insufficient_quota unambiguous.
 	paymentPattern = regexp.MustCompile(`(?i)credit|balance|platform\.openai\.com`)
-	// llama.cpp answers 500 if it cannot parse what the model generated, or if the chat template refuses a role.
-	unparsedReplyPattern = regexp.MustCompile(`Failed to parse input|output that does not match the expected`)
-	systemRolePattern    = regexp.MustCompile(`(?i)\bsystem\b.{0,40}(not supported|not enabled|unsupported)|` +
+	// If it cannot parse what the model generated, llama.cpp answers 500, and Groq and Cerebras answer 400.
+	unparsedReplyPattern = regexp.MustCompile(`Failed to parse input|output that does not match the expected|` +
+		`(?i:failed_generation|(json_validate|output_parse|tool_use)_failed|failed to (generate|validate) JSON|` +
+		`generated JSON does not match)`)
+	// llama.cpp also answers 500 if the chat template refuses a role.
+	systemRolePattern = regexp.MustCompile(`(?i)\bsystem\b.{0,40}(not supported|not enabled|unsupported)|` +
 		`(not support|unsupported|invalid role).{0,40}\bsystem\b|roles must alternate`)
 )
 
@@ -103,12 +106,16 @@ func parseErrorFields(fields map[string]any) *APIError {
 
 const unparsedReplyCause = "the server could not parse it"
 
-// ExplainRefusal returns the text to put before the description of a refused request, or "". For a
-// request field that body names, it names the setting that removes the field.
+// ExplainRefusal returns the text to put before the description of a refused request, or "".
 func ExplainRefusal(body []byte) string {
 	if unparsedReplyPattern.Match(body) {
 		return replyErrorPrefix + unparsedReplyCause + ": "
 	}
+	return SuggestSetting(body)
+}
+
+// SuggestSetting returns the text that names the setting which removes a request field that body names, or "".
+func SuggestSetting(body []byte) string {
 	for _, hint := range settingHints {
 		if hint.pattern.Match(body) {
 			return "the server may need model.openai." + hint.setting + ": "
@@ -117,13 +124,18 @@ func ExplainRefusal(body []byte) string {
 	return ""
 }
 
+// schemaErrorPattern matches the names of the feature, of its implementations, and of the schema's rarer keywords.
+var schemaErrorPattern = regexp.MustCompile(`(?i)response.?format|schema|structured.output|json.mode|grammar|` +
+	`guided.(json|decoding)|constrained.decoding|additional_?properties|any_?of|` +
+	`["'\x60](m(in|ax)imum|strict)\\?["'\x60]`)
+
 var settingHints = []struct {
 	pattern *regexp.Regexp
 	setting string
 }{
 	{systemRolePattern, "system_role=user"},
 	{regexp.MustCompile(`\bseed\b`), "omit_fields=[seed]"},
-	{regexp.MustCompile(`response_format|json_schema`), "structured_output=false"},
+	{schemaErrorPattern, "structured_output=false"},
 	// A message about the context length can name this field too.
 	{
 		regexp.MustCompile(`(?i)(unsupported|unknown|unrecognized|extra).*max_completion_tokens`),

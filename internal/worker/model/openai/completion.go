@@ -18,6 +18,8 @@ import (
 const (
 	// replyErrorPrefix marks the errors that a retry shows to the model.
 	replyErrorPrefix = "reply: "
+	// hintPrefix begins the end of such an error that is meant for the user, and that no retry shows.
+	hintPrefix = "; the run may need model.openai."
 	// maxTokensTolerance allows for end markers, and for servers that decode several tokens at once.
 	maxTokensTolerance = 8
 )
@@ -26,7 +28,7 @@ const (
 var ErrServerSettings = errors.New("the server's settings do not suit the run")
 
 // finishedReasons are the values of finish_reason, in lower case, of a reply that the model ended itself.
-var finishedReasons = []string{"stop", "eos", "eos_token", "end_turn", "stop_sequence"}
+var finishedReasons = []string{"stop", "eos", "eos_token", "end_turn", "stop_sequence", "end", "complete", "completed"}
 
 // serverFaultPattern matches a finish_reason that the request did not cause, so the retry must send the same request.
 var serverFaultPattern = regexp.MustCompile(`(?i)abort|cancel|error|insufficient_system_resource|overload|timeout`)
@@ -125,7 +127,7 @@ func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts, hist
 		return nil, err
 	}
 	adapter := pending.adapter
-	action, err := adapter.parseFinishedReply(&saved, choice.Message.Refusal, pending.agentID)
+	action, err := adapter.parseFinishedReply(&saved, choice.Message.Refusal)
 	if err != nil {
 		return nil, fmt.Errorf("%s%w", replyErrorPrefix, err)
 	}
@@ -193,7 +195,7 @@ func (pending *PendingStep) checkReplyLength(saved *output) error {
 }
 
 // parseFinishedReply refuses a reply that the model did not end itself: any object in it may be a draft.
-func (adapter *Adapter) parseFinishedReply(reply *output, refusal, agentID string) (action, error) {
+func (adapter *Adapter) parseFinishedReply(reply *output, refusal string) (action, error) {
 	isFinished := slices.Contains(finishedReasons, strings.ToLower(reply.FinishReason))
 	if reply.FinishReason == "" {
 		// Without a finish_reason, only a reply that is a single JSON value is evidently complete.
@@ -206,13 +208,28 @@ func (adapter *Adapter) parseFinishedReply(reply *output, refusal, agentID strin
 	case refusal != "":
 		return action{}, fmt.Errorf("the model refused: %s", refusal)
 	case reply.Content == "":
-		return action{}, fmt.Errorf("content is null or empty (finish_reason %.64q)", reply.FinishReason)
+		return action{}, fmt.Errorf("content is null or empty (finish_reason %.64q)%s",
+			reply.FinishReason, adapter.formatReplyHint(reply))
 	case !isFinished:
-		return action{}, fmt.Errorf("not finished (finish_reason %.64q)", reply.FinishReason)
+		return action{}, fmt.Errorf("not finished (finish_reason %.64q)%s",
+			reply.FinishReason, adapter.formatReplyHint(reply))
 	case len(reply.Content) > world.MaxOutputBytes:
 		return action{}, fmt.Errorf("content has %d bytes; the limit is %d", len(reply.Content), world.MaxOutputBytes)
 	}
-	format := adapter.replyFormat
-	format.agentID = agentID
-	return parseReply(reply.Content, format)
+	return parseReply(reply.Content, adapter.replyFormat)
+}
+
+// formatReplyHint explains a reply that is not where the API puts it. To apply a schema, some gateways turn the reply
+// into a tool call, and some servers take all of it for reasoning.
+func (adapter *Adapter) formatReplyHint(reply *output) string {
+	switch {
+	case reply.FinishReason == "content_filter":
+		return ""
+	case adapter.settings.GetStructuredOutput():
+		return hintPrefix + "structured_output=false"
+	case reply.Content == "" && reply.Reasoning != "":
+		return hintPrefix + "extra_body with the server's field that disables reasoning"
+	default:
+		return ""
+	}
 }

@@ -50,7 +50,7 @@ func TestBuildResponse_RefusesAnInvalidWait(t *testing.T) {
 	for content, expected := range map[string]string{
 		`{"wait":-1}`: `"wait" must be`, `{"wait":1.5}`: `"wait" must be`, `{"wait":"3"}`: `"wait" must be`,
 		`{"sleep":3}`:                 `"remember" and "wait"`,
-		"{\"say\":\"\"}\n\"wait\": 3": `the key "wait" is outside`,
+		"{\"say\":\"\"}\n\"wait\": 3": "must be the whole reply",
 	} {
 		_, _, err := computeIdleStep(t, 5, `null`, content)
 		require.ErrorContains(t, err, expected, content)
@@ -68,7 +68,7 @@ func TestBuildRequest_ShowsNoDestinationAfterAnArrivalInAnIdleStep(t *testing.T)
 
 func TestAdapter_KnowsNoIdleStepsByDefault(t *testing.T) {
 	request, idle, err := computeIdleStep(t, 0, `{"destination":{"x":10,"y":10}}`,
-		"Wait: the pier is east.\n"+`{"destination":{"x":90,"y":10}}`)
+		`{"destination":{"x":90,"y":10}}`)
 	require.NoError(t, err)
 	require.Empty(t, idle)
 	require.Contains(t, request, `"content":"walking"`)

@@ -13,17 +13,15 @@ import (
 var greetings = []string{
 	`{"say":"hi"}`,
 	`{"say":"hi","destination":null,"remember":null}`,
-	"```json\n{\"say\": \"hi\"}\n```\nanything else?",
-	"Sure! Here is what I say: {\"say\":\"hi\"} I hope that helps.",
-	"Thought: Bo deserves a kind thought.\n{\"say\":\"hi\"}",
-	`My reply is {"say":"hi"}.`,
+	"```json\n{\"say\": \"hi\"}\n```\n",
+	"<think>Draft:</think>\r\n~~~ jsonc\r\n{\"say\":\"hi\"}\r\n~~~",
+	"\u00a0```{\"say\":\"hi\"}```",
 	`<think>Maybe {"say":"draft"}?</think>{"say":"hi"}`,
-	`<thought>{"say":"draft"}</thought><answer>{"say":"hi"}</answer>`,
-	`<Thinking><reflection>{</reflection>{"say":"draft"}</Thinking>{"say":"hi"}</s>`,
+	`<thought>{"say":"draft"}</thought>{"say":"hi"}`,
+	`<Thinking><reflection>{</reflection>{"say":"draft"}</Thinking>{"say":"hi"}`,
 	`[THINK]{"say":"draft"}[/THINK]{"say":"hi"}`,
 	`◁think▷{"say":"draft"}◁/think▷{"say":"hi"}`,
 	`<|channel|>analysis<|message|>{"say":"draft"}<|end|><|start|>assistant<|channel|>final<|message|>{"say":"hi"}`,
-	`<plan>Greet them.</plan>{"say":"hi"}`,
 	`Maybe {"say":"draft"}?</think>{"say":"hi"}`,
 	`<think>Maybe {"say":"dra</think>{"say":"hi"}`,
 }
@@ -41,6 +39,44 @@ func TestParseReply_FindsTheFinalAction(t *testing.T) {
 	require.Equal(t, action{destination: &point{X: 99}, remember: "é </think> } <think>"}, actual)
 }
 
+func TestParseReply_AcceptsProseOnlyWithAllowProse(t *testing.T) {
+	for _, reply := range []string{
+		"Draft:\n@", "Luonnos:\nAjatus: nälkä\nAction: @", "**Option 1: Go to the well**\n@", "下書き：@",
+		"Final answer: @",
+		"Das ist nur ein erster Entwurf.\n@", "@\nWait, that is rude.", "@.", "- @", "[@]", "`@`", "@</s>",
+		"<answer>@</answer>", "<plan>Greet them.</plan>@", "Draft<think></think>@", "```json\n@\n```\nOr not.",
+		"```\nFirst draft\n@\n```", "```json\nDraft\n@\n```", "```\n```json\n@\n```\n```", "```json\n@", "@\n```",
+	} {
+		content := strings.Replace(reply, "@", `{"say":"hi"}`, 1)
+		for revision := range int32(LatestRevision + 1) {
+			_, err := parseReply(content, replyFormat{rules: testRules, revision: revision})
+			assert.ErrorIs(t, err, errProse, reply)
+			actual, err := parseReply(content, replyFormat{rules: testRules, revision: revision, allowsProse: true})
+			assert.NoError(t, err, reply)
+			assert.Equal(t, action{say: "hi"}, actual, reply)
+		}
+	}
+}
+
+func TestParseReply_RefusesAnyTextBesideTheObject(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		text := rapid.StringMatching(`\s*[\pL\pN\pP]\PC*`).Draw(t, "text")
+		for _, content := range []string{text + `{"say":"hi"}`, `{"say":"hi"}` + text} {
+			_, err := parseReply(content, testFormat)
+			require.Error(t, err, content)
+		}
+	})
+}
+
+func TestParseReply_ChoosesNoObjectAmongSeveralInProse(t *testing.T) {
+	for _, content := range []string{
+		`{"say":"hi"} Or else: {"say":"bye"}`, `Draft: {"say":"draft"} Final: {"say":"hi"`, `<think>{"say":"draft"}`,
+	} {
+		_, err := parseReply(content, replyFormat{rules: testRules, allowsProse: true})
+		assert.Error(t, err, content)
+	}
+}
+
 func TestParseReply_RefusesAnAmbiguousReply(t *testing.T) {
 	requireInvalidReplies(t, [][2]string{
 		{`<think>{"say":"draft"}`, "reasoning does not end"},
@@ -49,14 +85,14 @@ func TestParseReply_RefusesAnAmbiguousReply(t *testing.T) {
 		{`{"say":"draft"}<think>No.</think>`, "must come last"},
 		{`<think></think>{"say":"draft"}</think>{"say":"hi"}`, "closes no reasoning"},
 		{`<plan>{"say":"draft"}</plan>{"say":"hi"}`, "exactly one JSON object"},
-		{`<plan id="1">{"say":"draft"}`, `inside the element "plan"`},
-		{`{"say":"draft"}[/PLAN] Hello.`, `inside the element "plan"`},
+		{`<plan id="1">{"say":"draft"}`, "the whole reply"},
+		{`{"say":"draft"}[/PLAN] Hello.`, "the whole reply"},
 		{`{"say":"hi"} Or else: {"say":"bye"}`, "exactly one JSON object"},
 		{`Draft: {"say":"draft"} Final: {"say":"hi"`, "exactly one JSON object"},
-		{"Draft: {\"say\":\"draft\"}\nFinal: I greet them.", `labeled "Draft"`},
-		{"**Thought:**\n{\"say\":\"draft\"}\n\nNo. I stay silent.", `labeled "Thought"`},
-		{`{"say":"draft"} would be rude.`, "inside a sentence"},
-		{`I could send {"say":"draft"}. No, I stay silent.`, "inside a sentence"},
+		{"Draft: {\"say\":\"draft\"}\nFinal: I greet them.", "the whole reply"},
+		{"**Thought:**\n{\"say\":\"draft\"}\n\nNo. I stay silent.", "the whole reply"},
+		{`{"say":"draft"} would be rude.`, "the whole reply"},
+		{`I could send {"say":"draft"}. No, I stay silent.`, "the whole reply"},
 	})
 }
 
@@ -68,7 +104,7 @@ func TestParseReply_NeverDropsAPartOfTheAction(t *testing.T) {
 		{`{"say":"hi"} {"destination":{"x":1,"y":1}} {"remember":"a"}`, "exactly one JSON object"},
 		{`{"say":"hi"} {"x":1,"y":1}`, "exactly one JSON object"},
 		{`{"say":"hi"},"remember":"a"}`, "exactly one JSON object"},
-		{"{\"say\":\"hi\"}\n- **Remember**: a", `"Remember" is outside`},
+		{"{\"say\":\"hi\"}\n- **Remember**: a", "the whole reply"},
 		{`{"destination":{"x":1,"y":1,"remember":"a"}}`, `"destination" must be`},
 	})
 }

@@ -117,7 +117,6 @@ type PendingStep struct {
 	RequestedModel, ServedModel string
 
 	adapter      *Adapter
-	agentID      string
 	step         world.Step
 	state        *agentState
 	promptBounds tokenBounds
@@ -170,7 +169,7 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 		promptBounds.byteCount = int64(len(systemText) + len(userText))
 	}
 	return body, &PendingStep{
-		RequestedModel: texts.model, adapter: adapter, agentID: request.Agent.ID, step: request.Step, state: state,
+		RequestedModel: texts.model, adapter: adapter, step: request.Step, state: state,
 		promptBounds: promptBounds, rejectedCount: rejectedCount, probe: probe,
 	}, err
 }

@@ -49,6 +49,7 @@ func (pending *PendingStep) NumberError(message string, isCausedByReply bool) st
 
 // formatCause returns the part of a rejected reply's error that the next prompt quotes.
 func (adapter *Adapter) formatCause(cause string) string {
+	cause, _, _ = strings.Cut(cause, hintPrefix)
 	switch {
 	case adapter.settings.GetRevision() < 2:
 		return cause

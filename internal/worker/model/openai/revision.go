@@ -14,10 +14,10 @@ import (
 //	0: A memory is dropped for each new one. Templates treat every string as text.
 //	1: Memories are dropped in batches. Templates read strings as conditions.go describes.
 //	2: The retry of a rejected reply has a seed. Templates use compareUnambiguously, isEqualByValue and
-//	   printChecked. More labels mark a draft. Silence leaves public unchanged. Excess initial memories are refused.
+//	   printChecked. Silence leaves public unchanged. Excess initial memories are refused.
 //	   Agents walk as moveAlongRay describes, and no prompt or edit revives a reached destination.
 //	   Truncation is tested as probe.go describes. No fault of a server and no URL changes a retry's request.
-//	3: A label before a reply's object is refused unless it is known to name the answer.
+//	3: The same as 2. Runs of an earlier release have it.
 const LatestRevision = 3
 
 // DependsOnRevision reports whether an earlier revision may allow the scenario that err refuses.

@@ -2,7 +2,6 @@ package openai
 
 import (
 	"math"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -90,88 +89,6 @@ func TestWalk_StaysNearItsLineAndUsesItsSpeed(t *testing.T) {
 			require.Less(t, offset, 1+math.Log2(unitMoveCount)*2/3)
 		}
 	})
-}
-
-func TestReply_DraftInSeveralWordsOrWithdrawnIsRefused(t *testing.T) {
-	format := replyFormat{rules: testRules, revision: LatestRevision}
-	for prose, isAccepted := range map[[2]string]bool{
-		{"First draft:\n", ""}: false, {"**Draft reply:** ", ""}: false, {"I could greet. For example:\n", ""}: false,
-		{"", "\nWait, that is rude."}: false, {"", "\nActually I stay silent."}: false,
-		{"Draft (not final):\n", ""}: false,
-		{"## First draft\n", ""}:     false, {"An example, not my final answer:\n", ""}: false,
-		{"After a draft, my final action:\n", ""}: true, {"My action:\n", "\nNo one is near."}: true,
-	} {
-		_, err := parseReply(prose[0]+`{"say":"hi"}`+prose[1], format)
-		assert.Equal(t, isAccepted, err == nil, "%q: %v", prose, err)
-	}
-}
-
-func TestReply_UnknownLabelIsRefusedFromRevision3(t *testing.T) {
-	for before, isAccepted := range map[string]bool{
-		"Erster Entwurf:\n": false, "Bo est là. **Brouillon :** ": false, "下書き：\n```json\n": false,
-		"## Черновик\n": false, "A rough answer:\n": false, "Option 1:\n": false,
-		"Entwurf Nr. 1:": false, "Entwurf -> ": false, "Entwurf:\n```js\n": false, "I will greet Mr. Smith:": true,
-		"```javascript\n": true, "Done.\n``` jsonc\n": true, "~~~text\n": true, "It is 9 a.m. so I leave:": true,
-		"**Final answer:**\n": true, "Sure! Here’s my action: ": true, "Ich grüße.\n": true, "好的。": true,
-		"Hier ist meine Antwort:\n": true, "这是我在这一步的行动：": true, "json\n": true, `I think: "Hello."` + "\n": true,
-	} {
-		_, err := parseReply(before+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3})
-		assert.Equal(t, isAccepted, err == nil, "%q: %v", before, err)
-		_, err = parseReply(before+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 2})
-		assert.NoError(t, err, before)
-	}
-	for _, content := range greetings {
-		_, err := parseReply(content, replyFormat{rules: testRules, revision: 3})
-		assert.NoError(t, err, content)
-	}
-}
-
-func TestReply_LabelOfTheAnswerOrOfItsAgentIsAccepted(t *testing.T) {
-	for label, isAccepted := range map[string]bool{
-		"Next action:": true, "### Decision": true, "**Chosen action:**": true, "Step 12:": true, "Result:": true,
-		"Corrected JSON:": true, "I'll respond:": true, "Meine Antwort:": true, "Réponse finale :": true,
-		"Ответ:": true, "最终答案：": true, "下一步行动：": true, "次の行動：": true, "Ada:": true, "Ada's action:": true,
-		"Bo's reply:": false, "Possible next action:": false, "Previous action:": false, "Not my action:": false,
-		"Next draft:": false, "Ada's plan:": false, "Erste Antwort:": false, "初步答案：": false, "回答案：": false,
-	} {
-		_, err := parseReply(label+"\n"+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3, agentID: "ada-7"})
-		assert.Equal(t, isAccepted, err == nil, "%q: %v", label, err)
-	}
-}
-
-func TestReply_LabelIsFoundAcrossMarkdownPunctuation(t *testing.T) {
-	for _, separator := range []string{"\n> ", "\n- ", "\n1. ", "\n---\n", "\n\n> ```json\n> "} {
-		for before, isAccepted := range map[string]bool{"Entwurf:": false, "Antwort:": true, "Ich grüße.": true} {
-			_, err := parseReply(before+separator+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3})
-			assert.Equal(t, isAccepted, err == nil, "%q: %v", before+separator, err)
-		}
-	}
-}
-
-func TestReply_AcceptedLabelHidesNoEarlierOne(t *testing.T) {
-	for before, isAccepted := range map[string]bool{
-		"Draft:\nStep 1: ": false, "**Entwurf:**\n- Next action: ": false, "## Draft\nAnswer:\nAction: ": false,
-		"下書き：\n行動：": false, "Some things that I could do\nA) ": false,
-		"**Option 1**\nAction: ": false, strings.Repeat("Action:\n", 2000): false,
-		"Draft:\n1.\nAction: ": false, "Options:\n...\nAction: ": false, "**Mood:** **happy**\nAction: ": true,
-		"Position:\n(3, 4)\nAction: ": true, "## Day 3\nAction: ": true,
-		"Final answer:\nAction: ": true, "Thought: bread\nAction: ": true, "Hungry\nAction: ": true,
-		"Draft: wait.\nAction: ": true, "Here is what I will do:\nAction: ": true,
-	} {
-		_, err := parseReply(before+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3, agentID: "a0000"})
-		assert.Equal(t, isAccepted, err == nil, "%q: %v", before, err)
-	}
-}
-
-func TestReply_LabelOfACandidateOrOfAnotherAgentIsRefused(t *testing.T) {
-	for label, isAccepted := range map[string]bool{
-		"Choice A:": false, "Solution 1:": false, "Action I:": false, "回答１：": false, "The format is:": false,
-		"a7 says:": false, "a10:": false, "Agent 7 chose:": false, "Erster Entwurf Nr. 1:": false,
-		"a1 says:": true, "A1's action:": true, "Agent 1 chose:": true, "Action for turn 7:": true, "I choose:": true,
-	} {
-		_, err := parseReply(label+"\n"+`{"say":"hi"}`, replyFormat{rules: testRules, revision: 3, agentID: "a1"})
-		assert.Equal(t, isAccepted, err == nil, "%q: %v", label, err)
-	}
 }
 
 func TestValidateAgent_RefusesMemoriesThatTheFirstStepWouldDrop(t *testing.T) {
