@@ -40,6 +40,7 @@ func (attributes Attributes) Split() (room []byte, follows Follows, counters Cou
 }
 
 // Follows is a set of agents. In ascending order, each is a uvarint: the count of indexes that it skips.
+// A run with births lists ids instead (births.go).
 type Follows []byte
 
 // EncodeFollows requires strictly ascending agents.
@@ -81,6 +82,9 @@ func (attributes Attributes) ResolveIDs(getID func(AgentIndex) string) *NamedAtt
 	named := &NamedAttributes{Room: string(room), Counters: counters}
 	for agent := range follows.All() {
 		named.Follows = append(named.Follows, getID(agent))
+	}
+	for id := range follows.IDs() {
+		named.Follows = append(named.Follows, string(id))
 	}
 	return named
 }

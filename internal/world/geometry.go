@@ -37,6 +37,7 @@ type Rules struct {
 	MaxSkew          Step // step s is called only while s - lowest clock <= MaxSkew
 	MaxNeighbors     int  // 0 selects every agent within Radius
 	Lookahead        Step // the steps that a remote effect takes, at most 64; 0 forbids remote effects
+	HasBirths        bool // responses may spawn and remove agents
 }
 
 // GetSkewLimit returns the most steps by which a step that is computed may exceed the lowest clock.

@@ -114,6 +114,12 @@ func AppendRecordJSON(buffer []byte, id string, record *Record, ids AgentIDs) []
 	if len(record.Send) > 0 {
 		buffer = record.Send.appendJSON(append(buffer, `,"send":`...), ids)
 	}
+	if record.IsBirth() {
+		buffer = appendString(append(buffer, `,"parent":`...), record.Parent)
+	}
+	if record.IsRemoved {
+		buffer = append(buffer, `,"removed":true`...)
+	}
 	if record.IsSkipped() {
 		buffer = appendString(append(buffer, `,"error":`...), record.Error)
 	}

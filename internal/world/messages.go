@@ -74,8 +74,14 @@ func appendInbox(buffer []byte, inbox []InboxMessage) []byte {
 func (messages SentMessages) appendJSON(buffer []byte, ids AgentIDs) []byte {
 	buffer = append(buffer, '[')
 	for recipient, body := range messages.All() {
-		buffer = appendString(append(appendSeparator(buffer), `{"to":`...), ids[recipient])
-		buffer = append(appendValue(append(buffer, `,"body":`...), body), '}')
+		envelope := DecodeEnvelope(body)
+		buffer = append(appendSeparator(buffer), `{"to":`...)
+		if envelope.To != nil {
+			buffer = appendString(buffer, envelope.To)
+		} else {
+			buffer = appendString(buffer, ids[recipient])
+		}
+		buffer = append(appendValue(append(buffer, `,"body":`...), envelope.Body), '}')
 	}
 	return append(buffer, ']')
 }

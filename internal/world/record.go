@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -43,6 +44,12 @@ type Record struct {
 	ZeroCounters CounterSet
 	// Error, unless nil, is why the step was skipped: it is saved as if its response were {}, and took no call.
 	Error []byte
+	// ID is the agent's id in every record of a run with births, and nil in other runs (births.go).
+	ID []byte
+	// Parent, unless nil, is the id of the agent whose response for Step spawned this one.
+	Parent []byte
+	// IsRemoved is set if Step is the agent's last.
+	IsRemoved bool
 }
 
 // MaxErrorBytes is the limit on Record.Error.
@@ -79,6 +86,20 @@ func (record *Record) IsSpan() bool { return record.IdleStepCount > 0 }
 // GetLastStep returns the agent's clock once the record is saved.
 func (record *Record) GetLastStep() Step { return record.Step + max(record.IdleStepCount-1, 0) }
 
+// Clone returns a copy that shares no memory with the record.
+func (record *Record) Clone() Record {
+	cloned := *record
+	for _, field := range [...]*[]byte{
+		&cloned.Public.Bytes, &cloned.Private.Bytes, &cloned.PrivateDelta.Bytes, &cloned.Output, &cloned.ReusedFrom,
+		(*[]byte)(&cloned.Idle.Path), (*[]byte)(&cloned.Attributes), (*[]byte)(&cloned.Send),
+		&cloned.Error, &cloned.ID, &cloned.Parent,
+	} {
+		*field = slices.Clone(*field)
+	}
+	cloned.Usage = slices.Clone(record.Usage)
+	return cloned
+}
+
 // The bits above the agent index version the encoding: each adds a section, and a decoder refuses unknown ones.
 // A record without any is encoded as in record store 1.
 const (
@@ -90,10 +111,13 @@ const (
 	sectionSend
 	sectionBacklog
 	sectionZeroCounters
+	sectionParent
+	sectionRemoved
 	sectionLimit
 
 	sectionError  = 1 << 34
-	knownSections = sectionLimit - 1 | sectionError
+	sectionID     = 1 << 38
+	knownSections = sectionLimit - 1 | sectionError | sectionID
 
 	agentIndexBits = 24
 	wakeBits       = 2
@@ -155,9 +179,9 @@ var ErrMalformedRecord = errors.New("malformed record encoding")
 //
 //	uvarint   CounterSet
 //
-// With sectionError:
+// sectionRemoved has no content. With sectionParent, then with sectionError, and then with sectionID:
 //
-//	field     error
+//	field     the parent's id, the error, or the agent's id
 func AppendRecord(buffer []byte, record *Record) []byte {
 	header := int64(record.Agent)
 	if record.Idle.IsDeclared() {
@@ -186,6 +210,15 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	}
 	if record.IsSkipped() {
 		header |= sectionError
+	}
+	if record.ID != nil {
+		header |= sectionID
+	}
+	if record.IsBirth() {
+		header |= sectionParent
+	}
+	if record.IsRemoved {
+		header |= sectionRemoved
 	}
 	buffer = appendNumbers(buffer, header, int64(record.Step), int64(record.Position.X), int64(record.Position.Y),
 		int64(record.Step-record.Public.Step), int64(record.Step-record.Private.Step), record.Latency.Microseconds())
@@ -225,8 +258,14 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	if header&sectionZeroCounters != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(record.ZeroCounters))
 	}
+	if header&sectionParent != 0 {
+		buffer = appendField(buffer, record.Parent)
+	}
 	if header&sectionError != 0 {
 		buffer = appendField(buffer, record.Error)
+	}
+	if header&sectionID != 0 {
+		buffer = appendField(buffer, record.ID)
 	}
 	return buffer
 }
@@ -294,9 +333,15 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 	if header&sectionZeroCounters != 0 {
 		record.ZeroCounters = CounterSet(decoder.readNumber(math.MaxUint64))
 	}
-	record.Error = nil
+	record.Parent, record.IsRemoved, record.Error, record.ID = nil, header&sectionRemoved != 0, nil, nil
+	if header&sectionParent != 0 {
+		record.Parent = decoder.readField()
+	}
 	if header&sectionError != 0 {
 		record.Error = decoder.readField()
+	}
+	if header&sectionID != 0 {
+		record.ID = decoder.readField()
 	}
 	if decoder.failed || header&^knownSections != 0 || record.Agent >= MaxAgentCount {
 		return nil, ErrMalformedRecord

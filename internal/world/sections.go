@@ -8,28 +8,36 @@ import (
 )
 
 // ValidateSections checks that the record's Attributes and Send are well formed, are within their limits, and name
-// only agents of a run with agentCount agents.
+// only agents of a run with agentCount agents. It does not check that an id exists.
 func (record *Record) ValidateSections(agentCount int) error {
 	switch {
-	case len(record.Attributes) > 0 && !record.Attributes.isValid(record.Agent, agentCount):
+	case len(record.Attributes) > 0 && !record.Attributes.isValid(record, agentCount):
 		return fmt.Errorf("step %d of agent %d has an invalid room, follows or counters", record.Step, record.Agent)
-	case len(record.Send) > 0 && !record.Send.isValid(agentCount):
+	case len(record.Send) > 0 && !record.Send.isValid(record.ID, agentCount):
 		return fmt.Errorf("step %d of agent %d has an invalid send", record.Step, record.Agent)
 	}
 	return nil
 }
 
-func (attributes Attributes) isValid(owner AgentIndex, agentCount int) bool {
+func (attributes Attributes) isValid(owner *Record, agentCount int) bool {
 	decoder := recordDecoder{remaining: attributes}
-	room, follows := decoder.readField(), recordDecoder{remaining: decoder.readField()}
-	for agent, count := AgentIndex(-1), 0; len(follows.remaining) > 0; count++ {
-		agent += 1 + AgentIndex(follows.readNumber(MaxAgentCount))
-		if agent == owner || int(agent) >= agentCount || count == MaxFollowCount {
+	room, follows := decoder.readField(), Follows(decoder.readField())
+	return !decoder.failed && follows.isValid(owner, agentCount) && len(room) <= MaxRoomBytes && utf8.Valid(room) &&
+		Counters(decoder.remaining).isValid()
+}
+
+func (follows Follows) isValid(owner *Record, agentCount int) bool {
+	if owner.ID != nil {
+		return follows.hasValidIDs(owner.ID)
+	}
+	decoder := recordDecoder{remaining: follows}
+	for agent, count := AgentIndex(-1), 0; len(decoder.remaining) > 0; count++ {
+		agent += 1 + AgentIndex(decoder.readNumber(MaxAgentCount))
+		if agent == owner.Agent || int(agent) >= agentCount || count == MaxFollowCount {
 			return false
 		}
 	}
-	return !decoder.failed && !follows.failed && len(room) <= MaxRoomBytes && utf8.Valid(room) &&
-		Counters(decoder.remaining).isValid()
+	return !decoder.failed
 }
 
 func (counters Counters) isValid() bool {
@@ -47,11 +55,16 @@ func (counters Counters) isValid() bool {
 	return true
 }
 
-func (messages SentMessages) isValid(agentCount int) bool {
+func (messages SentMessages) isValid(senderID []byte, agentCount int) bool {
 	decoder := recordDecoder{remaining: messages}
 	for count := 0; len(decoder.remaining) > 0; count++ {
-		decoder.readNumber(uint64(agentCount - 1))
-		if body := decoder.readField(); len(body) > MaxMessageBodyBytes || count == MaxSendCount {
+		recipient, body := AgentIndex(decoder.readNumber(MaxAgentCount-1)), decoder.readField()
+		hasRecipient := int(recipient) < agentCount
+		if senderID != nil {
+			envelope := DecodeEnvelope(body)
+			body, hasRecipient = envelope.Body, envelope.isValid(recipient, senderID)
+		}
+		if !hasRecipient || len(body) > MaxMessageBodyBytes || count == MaxSendCount {
 			return false
 		}
 	}

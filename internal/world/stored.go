@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"unicode/utf8"
@@ -12,7 +13,7 @@ const MaxPathBytes = 2 * 5 * MaxIdleSteps
 // ValidateStored checks that a decoded record is in stored form, and that each of its values is in the record or
 // in an earlier step of a run that begins at firstStep.
 func (record *Record) ValidateStored(firstStep Step) error {
-	if err := record.findStoredFormError(firstStep); err != nil {
+	if err := cmp.Or(record.findLifeError(firstStep), record.findStoredFormError(firstStep)); err != nil {
 		return fmt.Errorf("step %d of agent %d %w", record.Step, record.Agent, err)
 	}
 	return nil

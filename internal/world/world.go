@@ -22,15 +22,20 @@ const (
 	MaxSeed         = 1<<53 - 1
 )
 
-// MaxRecordValueBytes bounds the total size of a record's values, attributes and messages.
-const MaxRecordValueBytes = MaxPublicBytes + MaxPrivateBytes + MaxOutputBytes + maxAttributesBytes + maxSendBytes
+// MaxRecordValueBytes bounds the total size of a record's values, attributes, messages and ids.
+const MaxRecordValueBytes = MaxPublicBytes + MaxPrivateBytes + MaxOutputBytes + maxAttributesBytes + maxSendBytes +
+	maxRecordIDBytes
 
-// GetMaxRecordValueBytes returns MaxRecordValueBytes, less the messages that a run without lookahead cannot send.
+// GetMaxRecordValueBytes returns MaxRecordValueBytes, less what only a run with lookahead or births can have.
 func (rules Rules) GetMaxRecordValueBytes() int {
+	size := MaxRecordValueBytes
 	if rules.Lookahead == 0 {
-		return MaxRecordValueBytes - maxSendBytes
+		size -= maxSendBytes
 	}
-	return MaxRecordValueBytes
+	if !rules.HasBirths {
+		size -= maxRecordIDBytes
+	}
+	return size
 }
 
 // MaxBatchBytes bounds each batch of a scan that has more than one record.
@@ -46,7 +51,7 @@ type RunUID uint64
 
 func (uid RunUID) String() string { return fmt.Sprintf("%016x", uint64(uid)) }
 
-// AgentIndex is the rank of an agent's id in bytewise ascending order.
+// AgentIndex is the rank of an agent's id in bytewise ascending order, unless the run has births (births.go).
 type AgentIndex int32
 
 // GetShard returns the shard that stores the agent's records.

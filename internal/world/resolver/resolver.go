@@ -2,6 +2,7 @@
 //
 // A stream is ordered by step, then agent, with a span at its first step. Its first step is self-contained: it has
 // each of the stream's agents, with whole values. A value that the stream omits stays nil.
+// In a run with births, later steps may add and remove agents, and each step is visited in id order, resolved.
 package resolver
 
 import (
@@ -20,6 +21,8 @@ type Resolver struct {
 	step      world.Step
 	nextIndex int
 	visited   world.Record
+	// population takes the records that have an id.
+	population population
 }
 
 type agentState struct {
@@ -37,7 +40,7 @@ type agentState struct {
 func New(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 	var latestValues []agentValues
 	var deltaBuffer []byte
-	resolver := &Resolver{firstStep: firstStep, step: firstStep}
+	resolver := NewExpander(firstStep, visit)
 	resolver.visit = func(record *world.Record) error {
 		if record.Step == firstStep {
 			latestValues = append(latestValues, agentValues{private: world.Value{Step: record.Private.Step}})
@@ -59,11 +62,16 @@ func New(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 // NewExpander is like New, but only expands spans. It leaves the values in stored form, and likewise the path of an
 // idle step at firstStep.
 func NewExpander(firstStep world.Step, visit func(*world.Record) error) *Resolver {
-	return &Resolver{visit: visit, firstStep: firstStep, step: firstStep}
+	return &Resolver{visit: visit, firstStep: firstStep, step: firstStep, population: population{
+		visit: visit, firstStep: firstStep, step: firstStep, members: map[world.AgentIndex]*member{},
+	}}
 }
 
 // AddRecord visits the idle steps that precede record, and then its first step. It does not retain record.
 func (resolver *Resolver) AddRecord(record *world.Record) error {
+	if record.ID != nil {
+		return resolver.population.addRecord(record)
+	}
 	state, err := resolver.advanceTo(record)
 	if err != nil {
 		return err
@@ -81,6 +89,9 @@ func (resolver *Resolver) AddRecord(record *world.Record) error {
 
 // Finish visits the remaining idle steps up to lastStep, inclusive.
 func (resolver *Resolver) Finish(lastStep world.Step) error {
+	if len(resolver.population.members) > 0 {
+		return resolver.population.finishSteps(lastStep)
+	}
 	return resolver.visitIdleSteps(world.AgentStep{Step: lastStep + 1})
 }
 

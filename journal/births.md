@@ -1,0 +1,71 @@
+# Births and removals
+
+## Problem
+
+An `AgentIndex` was four things at once: a storage key, a shard, an array index and the id order. With `max_agents`, responses add and
+remove agents, a child's id sorts anywhere, and a run can have ten times more ids than living agents. Memory, failover and snapshots
+must follow the living agents, and a run without `max_agents` must keep its bytes and its speed.
+
+## Options for the index
+
+The sizes are computed from the structs. No option but the last was built.
+
+| Option | Why not |
+| --- | --- |
+| A permanent index, which a worker registers on shard 0 before it saves the parent | A second commit for each birth, on one shard. A rollback of shard 0 alone would give a saved index to another id. Every reader needs a table of ids that is at least as new as its records. The dense tables take about 400 bytes an id, so 400 MB for 10^6 ids, unless the coordinator translates to indexes of its own at every boundary, including announcements that precede the load. |
+| A permanent index, which the parent's shard assigns | No second commit, but the same tables. The shard must also rewrite the parent's `send` and `follows`, which can name its children. |
+| Store keys ordered by id | Scans would be in id order, but every key, cursor, digest and repair would have two forms. |
+| **A reusable index, which the parent's shard assigns, and ids in the records** | Chosen. |
+
+## Design
+
+**An index is a slot.** It holds one agent at a time, and the lives in one slot are disjoint ranges of steps. So an `AgentStep` still
+identifies a record, a value, a call and an idempotency key, and every dense table stays dense. Initial agents have their rank, as before.
+
+**Records describe themselves.** Each record of such a run has its agent's id, and `follows` and `send` name agents by id. No reader, and no
+failover, needs a table of ids, and none can have a stale one. A record's content does not depend on any slot, so a repeated step after a
+rollback may get another slot without changing anything else. The cost is about 25 bytes a record before compression.
+
+**A child is on its parent's shard.** The worker sends the parent's record followed by those of its children, which have the parent's index.
+The shard accepts or ignores them together, in one log entry, and gives each child the vacant slot with the lowest last step, or a new one.
+That choice is a function of the stored lives, so all replicas make it alike, also after a restart or a rewind. The cost is that a town which
+descends from one agent uses one shard, and that the coordinator's tables then have `shard count` entries for each agent.
+
+**A slot is vacant when the coordinator says so.** A search can read a removed agent's last state until the lowest saved clock is two steps
+higher. Only the coordinator knows that clock, so it sends each shard a reuse step, fenced by its generation. A fixed delay of twice the skew limit
+needs no command, but with 10% of the agents replaced in each step and a skew of 16 it takes 4.4 slots for each living agent. A hint in the worker's
+record would outlive a rewind, because a recheck gives an old record the new generation.
+
+**The registry** (keys with prefix `k`) has one key for each birth and removal, ordered by step. It is derived from the records, like the
+message index, so a rewind deletes a range of it. A child's id begins with its first step, so a lookup by id is one seek on each shard. A shard
+keeps each slot's lives in memory, at 8 bytes a life. They say which records exist, so a scan still notices a missing one.
+
+**Id order is restored where it is observable.** The scoreboard breaks ties under `max_neighbors` by id, the worker sorts neighbors by id, and
+readers sort each step. An inbox is ordered by step and sender id. The message index keeps its layout: the recipient's number is a hash of its
+id, and the value is an envelope with both ids. A reader drops the envelopes of other ids, and sorts the messages of each step.
+
+**The scoreboard needs no new wait** (`scoreboard/population.go`). A child is added before its parent advances. A removed agent leaves the
+spatial index and wakes its waiters, and the archive keeps its last states. An unknown id in `follows` is either long removed or born on a
+shard whose feed lags. Its first step tells which: once the lowest clock has reached that step, it is removed.
+
+**Names.** The ids in the request, and a response's own children, are valid without a lookup. For another id with the first step f, the worker asks
+all shards. The answer is final if one has the id, or if every shard's lowest clock is at least f. Otherwise the response waits, which cannot
+deadlock because f is below its step. Only a model that computes or invents the id of a child that it has never seen can wait.
+
+**Failover.** A load reads the agents that exist at its first step, and then the later records, so its cost follows the living agents. It
+applies each step's births before that step's other records. Besides the usual check of the cut, two facts prove a rollback: a saved name whose
+birth no shard has, and a reused slot whose previous agent a search could still read.
+
+**Rewinds** cut the lives at the kept step. An agent that was removed later is living again.
+
+**Backups** hold the records as stored, with their slots. A restore may have another shard count, so it must accept a child in the slot that
+its record names, and rebuild the registry from the records.
+
+**Forks** stage the agents that exist at the fork's step as initial agents, with new ranks, and the ids of the earlier ones as registry keys
+without a life. **Reuse** and **diff** match agents by id, which every record has.
+
+## What the tests found
+
+The first property test let a response name any child of an earlier step, and saved it at once. The load then reported lost births in 4 of 4
+runs. The test was wrong: such a response must wait until the birth is saved. With that wait, 6,000 random towns equaled lockstep across
+failovers, and none deadlocked.
