@@ -172,8 +172,13 @@ func (effects *Effects) HasDueMessage(agent world.AgentIndex) bool {
 // GetInbox returns the messages that a call of the agent receives. backlog is the first due one that does not fit,
 // or the zero value.
 func (effects *Effects) GetInbox(agent world.AgentIndex) (inbox []Message, backlog world.MessageKey) {
-	mailbox, count := effects.mailboxes[agent], 0
-	for ; count < len(mailbox) && effects.isDue(&mailbox[count]); count++ {
+	return splitInbox(effects.mailboxes[agent], effects.step-effects.lookahead)
+}
+
+// splitInbox is GetInbox for a call that receives the messages of mailbox up to lastStep.
+func splitInbox(mailbox []Message, lastStep world.Step) (inbox []Message, backlog world.MessageKey) {
+	count := 0
+	for ; count < len(mailbox) && mailbox[count].Key.Step <= lastStep; count++ {
 		if count == world.MaxInboxCount {
 			return mailbox[:count], mailbox[count].Key
 		}

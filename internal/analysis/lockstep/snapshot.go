@@ -80,6 +80,9 @@ type Result struct {
 	// Attributes, unless nil, replaces all three attributes.
 	Attributes *world.NamedAttributes
 	Send       []world.NamedMessage
+	// Only a Population reads these. It ignores the ids of the children.
+	Spawn     []world.Agent
+	IsRemoved bool
 }
 
 // ApplyTo returns the agent's state after the step.
