@@ -51,6 +51,24 @@ var plantedRuleBugs = map[string][]struct{ name, file, original, replacement str
 	"TestRemoteEffectsRevealExactlyTheMissingDependencies": {
 		{"cut without follows", "cut.go", "tile.findFollowedLaggard(candidate)", "noAgent"},
 	},
+	"TestBirthsMatchLockstepAcrossFailovers": {
+		{"child that waits for nobody", "population.go", "outOfReachStep = step - 1", "outOfReachStep = step"},
+		{"ties by index", "population.go", "board.lives[a].id < board.lives[b].id", "a < b"},
+		{"ties pruned by index", "neighbors.go", "search.entryCutoff.agent = world.MaxAgentCount", ""},
+		{"removal that wakes no waiter", "index.go", "tile.requeueWaiters(removed.agent)", ""},
+		{"removal that hides the last state", "index.go", "tile.listIfUnarchived(removed.agent)", ""},
+		{"no wake after a removal", "population.go", "board.lastRemovalStep+1", "board.lastRemovalStep"},
+		{"index reused one step early", "population.go", "board.lowestSavedClock - 1", "board.lowestSavedClock"},
+		{"no wait for a followed child", "follows.go", "board.findUnbornBlocker(follows)", "noAgent"},
+		{"wait for a removed agent", "names.go", " || board.GetClock(agent) >= step", " || true"},
+	},
+	"TestLoadFindsEveryDependencyOnALostBirthOrStep": {
+		{"cut without names", "names.go", "case !isKnown &&", "case false &&"},
+		{"cut without removed agents", "population.go", "buffer = append(buffer, board.getLocation(agent))", ""},
+	},
+	"TestIndexThatWasReusedRevealsALostStep": {
+		{"cut without reuses", "population.go", "status.clock + 2", "status.clock + 1"},
+	},
 	"TestOnlyTwoVersionsKeepTheirFollows": {
 		{"cut without discarded follows", "follows.go", "remote.lastReader = lastCall", "_ = remote"},
 	},

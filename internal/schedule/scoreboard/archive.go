@@ -38,21 +38,22 @@ func (board *Scoreboard) getFirstUnarchivedStep(status *agentStatus) world.Step 
 
 func (tile *tile) listIfUnarchived(agent world.AgentIndex) {
 	board := tile.board
-	if status := &board.agents[agent]; board.getFirstUnarchivedStep(status) < board.getFirstIndexedStep(status) {
+	if status := &board.agents[agent]; board.getFirstUnarchivedStep(status) < board.getFirstIndexedStep(agent) {
 		tile.unarchived = append(tile.unarchived, agent)
 	}
 }
 
 func (board *Scoreboard) archiveStates(agent world.AgentIndex) (entryCount int) {
 	status := &board.agents[agent]
-	for step := board.getFirstUnarchivedStep(status); step < board.getFirstIndexedStep(status); entryCount++ {
+	for step := board.getFirstUnarchivedStep(status); step < board.getFirstIndexedStep(agent); entryCount++ {
 		position, target := status.findState(step).Position, &board.getLayer(step).archive
 		added := entry{
 			location: location{position, agent, step}, previous: position, firstStep: step,
 			changeStep: noStep, appearanceStep: noStep,
 		}
-		// With Lookahead, the rest of the block may have a fast move that is not declared yet.
-		if board.rules.Lookahead == 0 &&
+		// With Lookahead, the rest of the block may have a fast move that is not declared yet. With births, the
+		// index may have another agent by then.
+		if board.rules.Lookahead == 0 && !board.HasBirths() &&
 			target.segments.getLeafSide(added.location) >= 2*segmentSteps*board.rules.MaxSpeed {
 			added.step += segmentSteps - 1 - step%segmentSteps
 			target.segments.insert(&added)

@@ -100,6 +100,6 @@ func (board *Scoreboard) getViewpoint(center location, cutoff rank) viewpoint {
 
 // isNearby reports whether other, at position, is a neighbor regardless of follows.
 func (board *Scoreboard) isNearby(view *viewpoint, other world.AgentIndex, position world.Position) bool {
-	return !view.cutoff.isNearer(rank{board.rules.Metric.GetSquaredDistance(view.Position, position), other}) &&
+	return !board.isNearer(view.cutoff, rank{board.rules.Metric.GetSquaredDistance(view.Position, position), other}) &&
 		board.findAttributes(other, view.step).room == view.room
 }

@@ -37,7 +37,7 @@ func (board *Scoreboard) FindMissingDependency() (dependent world.AgentStep, lag
 		return board.remoteStatuses[laggard].lastReader, laggard, true
 	}
 	if len(blocked) == 0 {
-		return world.AgentStep{}, noAgent, false
+		return board.findLostBirthDependency()
 	}
 	latest := slices.MaxFunc(blocked, func(a, b location) int {
 		return cmp.Or(cmp.Compare(a.step, b.step), cmp.Compare(b.agent, a.agent))
@@ -59,7 +59,8 @@ func (tile *tile) findBlockedStates() {
 	board := tile.board
 	for _, candidate := range takeAll(&tile.pending) {
 		status, isOutOfReach := &board.agents[candidate.agent], false
-		for step := min(candidate.step, status.savedClock-1); step > board.lowestClock; step-- {
+		firstStep := max(board.lowestClock+1, board.getFirstStep(candidate.agent))
+		for step := min(candidate.step, status.savedClock-1); step >= firstStep; step-- {
 			if status.independentSteps>>(status.clock-step-1)&1 == 1 {
 				continue
 			}

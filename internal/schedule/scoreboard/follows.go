@@ -32,20 +32,15 @@ func (board *Scoreboard) getFollows(follower location) world.Follows {
 	return board.findAttributes(follower.agent, follower.step).follows
 }
 
-func containsAgent(follows world.Follows, agent world.AgentIndex) bool {
-	for followed := range follows.All() {
-		if followed >= agent {
-			return followed == agent
-		}
-	}
-	return false
-}
-
 func (board *Scoreboard) markFollowedAgents(follower location) {
-	for followed := range board.getFollows(follower).All() {
-		if !board.keepsHistories {
-			board.keepsHistories, board.firstCompleteStep = true, board.GetHighestClock()
-		}
+	follows := board.getFollows(follower)
+	if follows != nil && !board.keepsHistories {
+		board.keepsHistories, board.firstCompleteStep = true, board.GetHighestClock()
+	}
+	for id := range follows.IDs() {
+		board.RequireName(id, world.AgentStep{Agent: follower.agent, Step: follower.step})
+	}
+	for followed := range board.listFollowed(follows, follower.step) {
 		if follower.step < board.firstCompleteStep && board.isDiscarded(followed, follower.step) {
 			board.needsReload = true
 		}
@@ -58,7 +53,10 @@ func (board *Scoreboard) markFollowedAgents(follower location) {
 
 // discardFollows keeps only what FindMissingDependency needs of version. lastCall is the step that replaced it.
 func (board *Scoreboard) discardFollows(version *attributeVersion, lastCall world.AgentStep) {
-	for followed := range version.follows.All() {
+	for id := range version.follows.IDs() {
+		board.addNameUse(id, nameUse{lastCall, lastCall.Step - 1})
+	}
+	for followed := range board.listFollowed(version.follows, lastCall.Step) {
 		if remote := board.editRemoteStatus(followed); remote.lastReader.Step < lastCall.Step {
 			remote.lastReader = lastCall
 		}
@@ -69,7 +67,8 @@ func (board *Scoreboard) discardFollows(version *attributeVersion, lastCall worl
 // findFormerlyFollowedLaggard returns an agent whose clock is too low for its lastReader, or noAgent.
 func (board *Scoreboard) findFormerlyFollowedLaggard() world.AgentIndex {
 	for agent, remote := range board.remoteStatuses {
-		if remote.lastReader.Step > 0 && board.agents[agent].clock < remote.lastReader.Step-1 {
+		if remote.lastReader.Step > 0 && board.agents[agent].clock < remote.lastReader.Step-1 &&
+			board.IsLiving(world.AgentIndex(agent)) {
 			return world.AgentIndex(agent)
 		}
 	}
@@ -79,7 +78,7 @@ func (board *Scoreboard) findFormerlyFollowedLaggard() world.AgentIndex {
 // isDiscarded reports whether the agent's history has lost its state at step, or its position one step earlier.
 func (board *Scoreboard) isDiscarded(agent world.AgentIndex, step world.Step) bool {
 	status := &board.agents[agent]
-	return status.findState(max(step-1, board.firstStep)) == nil ||
+	return status.findState(max(step-1, board.getFirstStep(agent))) == nil ||
 		status.findState(step).Public == nil && status.states[0].Public != nil
 }
 
@@ -90,13 +89,16 @@ func (searcher *searcher) findFollowedLaggard(follower location) world.AgentInde
 	if board.attributes == nil || follower.step <= board.lowestClock {
 		return noAgent
 	}
-	multiplier := board.drawOrder(follower.agent)
-	for followed := range board.getFollows(follower).All() {
+	multiplier, follows := board.drawOrder(follower.agent), board.getFollows(follower)
+	for followed := range board.listFollowed(follows, follower.step) {
 		searcher.work += workPerFollowedAgent
 		priority := uint64(followed+1) * multiplier
 		if board.agents[followed].clock < follower.step && priority >= highestPriority {
 			laggard, highestPriority = followed, priority
 		}
+	}
+	if laggard == noAgent {
+		return board.findUnbornBlocker(follows)
 	}
 	return laggard
 }
@@ -104,7 +106,7 @@ func (searcher *searcher) findFollowedLaggard(follower location) world.AgentInde
 // appendFollowedAgents appends, without their public values, the followed
 // agents that have reached the step of view and are not nearby.
 func (board *Scoreboard) appendFollowedAgents(neighbors []world.Neighbor, view viewpoint) []world.Neighbor {
-	for followed := range view.follows.All() {
+	for followed := range board.listFollowed(view.follows, view.step) {
 		status := &board.agents[followed]
 		if status.clock < view.step {
 			continue

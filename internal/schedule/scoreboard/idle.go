@@ -99,7 +99,7 @@ func (tile *tile) deriveIdleSteps() {
 // previous input lacked or showed with another public value.
 func (searcher *searcher) isWoken(current location) bool {
 	board := searcher.board
-	if current.step == board.firstStep || current.step > board.frontier.root.highestChangeStep {
+	if current.step == board.firstStep || current.step > board.getLastChangeStep() {
 		return false
 	}
 	previous := board.getPastLocation(current.agent, current.step-1)
@@ -114,7 +114,7 @@ func (searcher *searcher) isWoken(current location) bool {
 			return true
 		}
 	}
-	for followed := range attributes.follows.All() {
+	for followed := range board.listFollowed(attributes.follows, current.step) {
 		searcher.work += workPerFollowedAgent
 		isNew := attributes.firstStep == current.step && !board.isNeighbor(&previousView, followed)
 		if isNew || board.hasNewPublic(followed, current.step) {
@@ -124,10 +124,13 @@ func (searcher *searcher) isWoken(current location) bool {
 	return false
 }
 
-// isNeighbor requires that the history of other has the step of view.
+// isNeighbor requires that the history of other has the step of view, unless other was born later.
 func (board *Scoreboard) isNeighbor(view *viewpoint, other world.AgentIndex) bool {
+	if view.step < board.getFirstStep(other) {
+		return false
+	}
 	return board.isNearby(view, other, board.agents[other].findState(view.step).Position) ||
-		containsAgent(view.follows, other)
+		board.containsAgent(view.follows, other)
 }
 
 func (board *Scoreboard) hasNewPublic(agent world.AgentIndex, step world.Step) bool {

@@ -20,7 +20,11 @@ func (board *Scoreboard) markOutdated(agent world.AgentIndex) {
 // getFirstIndexedStep returns the first step for which searches find the agent in the frontier. A search for previous
 // states must look MaxSpeed farther, which in a crowd would defeat the pruning by the distance of the k-th neighbor.
 // It would not find the state before a fast move.
-func (board *Scoreboard) getFirstIndexedStep(status *agentStatus) world.Step {
+func (board *Scoreboard) getFirstIndexedStep(agent world.AgentIndex) world.Step {
+	status := &board.agents[agent]
+	if !board.IsLiving(agent) {
+		return status.clock + 1
+	}
 	if board.rules.MaxNeighbors > 0 ||
 		board.rules.Lookahead > 0 && board.isFastMove(status.states[1].Position, status.states[0].Position) {
 		return status.firstSteps[0]
@@ -32,7 +36,7 @@ func (board *Scoreboard) buildEntry(agent world.AgentIndex) entry {
 	status := &board.agents[agent]
 	return entry{
 		location: board.getLocation(agent), previous: status.states[1].Position,
-		firstStep: board.getFirstIndexedStep(status), changeStep: status.firstSteps[0],
+		firstStep: board.getFirstIndexedStep(agent), changeStep: status.firstSteps[0],
 		appearanceStep: status.firstSteps[0],
 	}
 }
@@ -60,9 +64,12 @@ func (tile *tile) updateOutdatedAgents() {
 		tile.board.agents[indexed.agent].isOutdated = false
 	}
 	for _, indexed := range tile.pending {
-		if tile.board.agents[indexed.agent].clock > indexed.step {
+		switch {
+		case !tile.board.IsLiving(indexed.agent):
+			tile.removeAgent(indexed)
+		case tile.board.agents[indexed.agent].clock > indexed.step:
 			tile.updateAgent(indexed)
-		} else {
+		default:
 			tile.requeueSaveWaiters(indexed.agent)
 		}
 	}
@@ -85,6 +92,15 @@ func (tile *tile) updateAgent(indexed location) {
 		tile.unchecked = append(tile.unchecked, current.location)
 		tile.requeueWaiters(indexed.agent)
 		tile.listIfUnarchived(indexed.agent)
+	}
+}
+
+// removeAgent is updateAgent for an agent that has saved its last step.
+func (tile *tile) removeAgent(removed location) {
+	tile.root.removeEntry(removed, tile.level)
+	if tile.board.mode != modeLoading {
+		tile.requeueWaiters(removed.agent)
+		tile.listIfUnarchived(removed.agent)
 	}
 }
 
@@ -114,7 +130,8 @@ func (board *Scoreboard) mergeUpdates() {
 func (board *Scoreboard) enqueueChecks(agents []location) {
 	for _, current := range agents {
 		switch {
-		case current.step >= board.lastStep || int(current.agent) >= board.indexedCount:
+		case current.step >= board.lastStep || int(current.agent) >= board.indexedCount ||
+			!board.IsLiving(current.agent):
 		case board.isTraveler(current): // It may arrive in any strip.
 			board.travelers.push(current.step, current)
 		case board.strip.getDepth(current.Position) >= 0:

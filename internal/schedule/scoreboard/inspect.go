@@ -46,7 +46,7 @@ func (board *Scoreboard) GetWaitCause(agent, blocker world.AgentIndex, throttled
 		return WaitCauseLookahead
 	case throttled:
 		return WaitCauseMaxSkew
-	case containsAgent(board.getFollows(board.getLocation(agent)), blocker):
+	case board.containsAgent(board.getFollows(board.getLocation(agent)), blocker):
 		return WaitCauseFollowed
 	case board.getRemoteStatus(blocker).lastFastStep >= max(1, board.GetSavedClock(blocker)):
 		return WaitCauseTraveler
@@ -149,10 +149,10 @@ func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 	return chain
 }
 
-// IsIdleUntil reports whether every agent is at step, or in an idle period that reaches it.
+// IsIdleUntil reports whether every living agent is at step, or in an idle period that reaches it.
 func (board *Scoreboard) IsIdleUntil(step world.Step) bool {
-	for agent := range board.agents {
-		if status := &board.agents[agent]; max(status.clock, status.lastIdleStep) < step {
+	for agent := range world.AgentIndex(len(board.agents)) {
+		if status := &board.agents[agent]; max(status.clock, status.lastIdleStep) < step && board.IsLiving(agent) {
 			return false
 		}
 	}

@@ -47,14 +47,16 @@ func (board *Scoreboard) setSavedClock(status *agentStatus, step world.Step) {
 	board.raiseLowestSavedClock()
 }
 
+// raiseLowestClock stops at the highest clock if no agent is living.
 func (board *Scoreboard) raiseLowestClock() {
-	for board.getLayer(board.lowestClock).clockCount == 0 {
+	for board.getLayer(board.lowestClock).clockCount == 0 && board.lowestClock < board.GetHighestClock() {
 		board.lowestClock++
 	}
 }
 
 func (board *Scoreboard) raiseLowestSavedClock() {
-	for board.getLayer(board.lowestSavedClock).savedClockCount == 0 {
+	for board.getLayer(board.lowestSavedClock).savedClockCount == 0 && board.lowestSavedClock < board.GetHighestClock() {
+		board.vacateIndexes(board.GetReuseStep())
 		board.layers[0], board.layers = layer{}, board.layers[1:]
 		board.lowestSavedClock++
 		delete(board.dueMessages, board.lowestSavedClock)

@@ -14,16 +14,15 @@ import (
 const trimInterval = 8
 
 func (board *Scoreboard) insertAgents(states []world.State) {
-	step, agents := board.firstStep, make([]location, len(states))
+	step, agents := board.firstStep, make([]location, 0, len(states))
 	for agent, state := range states {
-		agents[agent] = location{state.Position, world.AgentIndex(agent), step}
+		if board.IsLiving(world.AgentIndex(agent)) {
+			agents = append(agents, location{state.Position, world.AgentIndex(agent), step})
+		}
 	}
 	board.execution.RunRanges(len(states), func(first, end int) {
 		for agent := first; agent < end; agent++ {
-			board.agents[agent] = agentStatus{
-				history: newHistory(step, states[agent]), requestedClock: step, savedClock: step,
-				archivedStep: step - 1, firstWaiter: noAgent,
-			}
+			board.agents[agent] = newAgentStatus(step, states[agent])
 		}
 	})
 	board.runBulkPhase(agents, func(tile *tile) {
@@ -52,6 +51,7 @@ func (board *Scoreboard) runBulkPhase(agents []location, runTile func(*tile)) (r
 func (board *Scoreboard) TrimHistories() {
 	if board.mode == modeLoading && board.untrimmedStepCount >= trimInterval*len(board.agents) {
 		board.untrimmedStepCount = 0
+		board.trimNameUses()
 		board.trimOutOfReachAgents(board.listAgents())
 	}
 }
@@ -74,7 +74,7 @@ func (board *Scoreboard) trimOutOfReachAgents(agents []location) (remaining []lo
 // listAgents updates the frontier, and lists nearby agents together.
 func (board *Scoreboard) listAgents() []location {
 	board.updateFrontier()
-	return board.frontier.root.appendLocations(make([]location, 0, len(board.agents)))
+	return board.appendRemovedAgents(board.frontier.root.appendLocations(make([]location, 0, len(board.agents))))
 }
 
 // trimOutOfReachAgents is a search phase. It tests the state from which each agent's latest dependent step was
@@ -83,7 +83,7 @@ func (tile *tile) trimOutOfReachAgents(lastBoundedStep world.Step) {
 	board := tile.board
 	tile.pending = slices.DeleteFunc(tile.pending, func(current location) bool {
 		if current.step <= board.lowestClock+1 && board.rules.MaxNeighbors == 0 &&
-			!board.hasRecentFastMove(current.agent) {
+			!board.hasRecentFastMove(current.agent) && board.IsLiving(current.agent) {
 			return true // without a cache miss
 		}
 		status := &board.agents[current.agent]

@@ -70,8 +70,18 @@ func getRadiusRank(rules *world.Rules) rank {
 	return rank{rules.Radius * rules.Radius, world.MaxAgentCount}
 }
 
-func (a rank) isNearer(b rank) bool {
-	return a.squaredDistance < b.squaredDistance || a.squaredDistance == b.squaredDistance && a.agent < b.agent
+// isNearer breaks a tie by id.
+func (board *Scoreboard) isNearer(a, b rank) bool {
+	if a.squaredDistance == b.squaredDistance {
+		return board.precedes(a.agent, b.agent)
+	}
+	return a.squaredDistance < b.squaredDistance
+}
+
+// excludes reports whether the cutoff is below every rank that is at least bound in both fields.
+func (cutoff rank) excludes(bound rank) bool {
+	return cutoff.squaredDistance < bound.squaredDistance ||
+		cutoff.squaredDistance == bound.squaredDistance && cutoff.agent < bound.agent
 }
 
 type neighborSearch struct {
@@ -120,6 +130,9 @@ func (search *neighborSearch) visitTree(tree *quadtree, slack int64) {
 
 func (search *neighborSearch) setCutoff(cutoff rank) {
 	search.cutoff, search.entryCutoff = cutoff, cutoff
+	if search.board.HasBirths() { // The tree splits a point by index, which then says nothing about the id.
+		search.entryCutoff.agent = world.MaxAgentCount
+	}
 	if search.slack > 0 {
 		reach := min(getRootCeiling(cutoff.squaredDistance)+search.slack, 2*world.MaxCoordinate)
 		search.entryCutoff = rank{reach * reach, world.MaxAgentCount}
@@ -153,7 +166,7 @@ func (search *neighborSearch) visit(current *node, area square, firstAgent world
 		if area.level <= 0 {
 			childFirstAgent += world.AgentIndex(quadrant) << (agentIndexBits + 2*childArea.level)
 		}
-		if !search.entryCutoff.isNearer(rank{squaredDistances[quadrant], childFirstAgent}) {
+		if !search.entryCutoff.excludes(rank{squaredDistances[quadrant], childFirstAgent}) {
 			search.visit(&current.children[quadrant], childArea, childFirstAgent)
 		}
 	}
@@ -222,8 +235,8 @@ func (search *neighborSearch) scanSegments(entries []entry) {
 			!other.covers(center.step) || other.agent == center.agent {
 			continue
 		}
-		if status := &board.agents[other.agent]; center.step < board.getFirstIndexedStep(status) {
-			if state := status.findState(center.step); state != nil {
+		if center.step < board.getFirstIndexedStep(other.agent) {
+			if state := board.agents[other.agent].findState(center.step); state != nil {
 				search.offerNeighbor(other.agent, state.Position)
 			}
 		}
@@ -237,8 +250,9 @@ func (search *neighborSearch) getRank(neighbor *world.Neighbor) rank {
 // offerNeighbor adds an agent if it is within the cutoff and the room, evicting the farthest from a full heap.
 func (search *neighborSearch) offerNeighbor(agent world.AgentIndex, position world.Position) {
 	added := world.Neighbor{Agent: agent, State: world.State{Position: position}}
-	addedRank, limit := search.getRank(&added), search.board.rules.MaxNeighbors
-	if search.cutoff.isNearer(addedRank) || search.isInOtherRoom(agent) {
+	board := search.board
+	addedRank, limit := search.getRank(&added), board.rules.MaxNeighbors
+	if board.isNearer(search.cutoff, addedRank) || search.isInOtherRoom(agent) {
 		return
 	}
 	heap, index := search.found[search.offset:], 0
@@ -248,15 +262,15 @@ func (search *neighborSearch) offerNeighbor(agent world.AgentIndex, position wor
 			return
 		}
 		heap, index = search.found[search.offset:], len(heap)
-		for ; index > 0 && search.getRank(&heap[(index-1)/2]).isNearer(addedRank); index = (index - 1) / 2 {
+		for ; index > 0 && board.isNearer(search.getRank(&heap[(index-1)/2]), addedRank); index = (index - 1) / 2 {
 			heap[index] = heap[(index-1)/2]
 		}
 	} else {
 		for child := 1; child < len(heap); index, child = child, 2*child+1 {
-			if child+1 < len(heap) && search.getRank(&heap[child]).isNearer(search.getRank(&heap[child+1])) {
+			if child+1 < len(heap) && board.isNearer(search.getRank(&heap[child]), search.getRank(&heap[child+1])) {
 				child++
 			}
-			if !addedRank.isNearer(search.getRank(&heap[child])) {
+			if !board.isNearer(addedRank, search.getRank(&heap[child])) {
 				break
 			}
 			heap[index] = heap[child]

@@ -1,7 +1,6 @@
 package scoreboard
 
 import (
-	"cmp"
 	"slices"
 
 	"outstep/internal/world"
@@ -15,7 +14,7 @@ func (board *Scoreboard) VisitLaggards(agent world.AgentIndex, visit func(laggar
 	board.prepareSearches()
 	center, searcher, ceiling := board.getLocation(agent), searcher{board: board}, board.rules.Radius
 	follows := board.getFollows(center)
-	for followed := range follows.All() {
+	for followed := range board.listFollowed(follows, center.step) {
 		if board.GetClock(followed) < center.step && !visit(followed) {
 			return
 		}
@@ -23,7 +22,9 @@ func (board *Scoreboard) VisitLaggards(agent world.AgentIndex, visit func(laggar
 	if board.rules.MaxNeighbors > 0 {
 		ceiling = min(ceiling, getRootCeiling(searcher.findCutoff(center).squaredDistance))
 	}
-	visitUnfollowed := func(laggard world.AgentIndex) bool { return containsAgent(follows, laggard) || visit(laggard) }
+	visitUnfollowed := func(laggard world.AgentIndex) bool {
+		return board.containsAgent(follows, laggard) || visit(laggard)
+	}
 	searcher.searchLaggards(center, &blockerSearch{ceiling: ceiling, visitLaggard: visitUnfollowed})
 }
 
@@ -31,22 +32,26 @@ func (board *Scoreboard) VisitLaggards(agent world.AgentIndex, visit func(laggar
 // reaches position and stays in its room, if there were no MaxNeighbors.
 func (board *Scoreboard) IsVisible(agent, laggard world.AgentIndex, position world.Position) bool {
 	view := board.getViewpoint(board.getLocation(agent), getRadiusRank(&board.rules))
-	return board.isNearby(&view, laggard, position) || containsAgent(view.follows, laggard)
+	return board.isNearby(&view, laggard, position) || board.containsAgent(view.follows, laggard)
 }
 
 // ApplyMaxNeighbors sorts the visible agents by distance, and deletes those that a positive MaxNeighbors excludes.
 func (board *Scoreboard) ApplyMaxNeighbors(agent world.AgentIndex, visible []world.Neighbor) []world.Neighbor {
 	view := board.getViewpoint(board.getLocation(agent), getRadiusRank(&board.rules))
-	getDistance := board.rules.Metric.GetSquaredDistance
+	getRank := func(other world.Neighbor) rank {
+		return rank{board.rules.Metric.GetSquaredDistance(view.Position, other.Position), other.Agent}
+	}
 	slices.SortFunc(visible, func(a, b world.Neighbor) int {
-		order := cmp.Compare(getDistance(view.Position, a.Position), getDistance(view.Position, b.Position))
-		return cmp.Or(order, cmp.Compare(a.Agent, b.Agent))
+		if board.isNearer(getRank(a), getRank(b)) {
+			return -1
+		}
+		return 1 // The agents are distinct.
 	})
 	neighbors, nearbyCount := visible[:0], 0
 	for _, other := range visible {
 		if nearbyCount < board.rules.MaxNeighbors && board.isNearby(&view, other.Agent, other.Position) {
 			nearbyCount++
-		} else if !containsAgent(view.follows, other.Agent) {
+		} else if !board.containsAgent(view.follows, other.Agent) {
 			continue
 		}
 		neighbors = append(neighbors, other)

@@ -159,9 +159,14 @@ func (current *node) replaceInLeaf(indexed world.Position, added *entry, level i
 	return false
 }
 
-func (tree *quadtree) remove(removed location) {
+// removeEntry leaves the node in need of a refresh.
+func (current *node) removeEntry(removed location, level int32) {
 	outside := entry{location: location{Position: world.Position{X: -1}, agent: removed.agent}} // in no leaf
-	tree.root.replaceInLeaf(removed.Position, &outside, tree.level)
+	current.replaceInLeaf(removed.Position, &outside, level)
+}
+
+func (tree *quadtree) remove(removed location) {
+	tree.root.removeEntry(removed, tree.level)
 	tree.root.refresh()
 }
 

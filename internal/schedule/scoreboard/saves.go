@@ -96,7 +96,7 @@ func (tile *tile) requestInput(current location) world.AgentIndex {
 	for _, neighbor := range tile.findNeighbors(current, wakeFilter{}) {
 		requestState(neighbor.Agent)
 	}
-	for followed := range board.getFollows(current).All() {
+	for followed := range board.listFollowed(board.getFollows(current), current.step) {
 		requestState(followed)
 	}
 	requestState(current.agent)

@@ -11,7 +11,7 @@
 // once k = MaxNeighbors of them are known. Only agents in A's room count there, but a laggard in
 // any room blocks. So does one that A follows, at any distance (follows.go). Lookahead
 // lowers MaxSkew, so that messages (messages.go) and moves above MaxSpeed (travel.go)
-// are known in time. journal/readiness-rule.md has the proofs.
+// are known in time. Agents may be born and removed (population.go). journal/readiness-rule.md has the proofs.
 //
 // Advance only records a step. DrainReady then updates the index (index.go) and checks
 // the affected agents (check.go), both in tiles that can run in parallel (tile.go).
@@ -29,6 +29,8 @@ type Config struct {
 	Execution           Execution
 	// KeepsHistories keeps every state from the lowest clock on, so NeedsReload is never true.
 	KeepsHistories bool
+	// IDs is nil unless the run has births. It is indexed like the initial states, with "" for a vacant index.
+	IDs []string
 }
 
 const noAgent world.AgentIndex = -1
@@ -56,6 +58,13 @@ type agentStatus struct {
 	isOutdated, isInSaveQueue                        bool
 }
 
+func newAgentStatus(step world.Step, state world.State) agentStatus {
+	return agentStatus{
+		history: newHistory(step, state), requestedClock: step, savedClock: step, archivedStep: step - 1,
+		firstWaiter: noAgent,
+	}
+}
+
 // Scoreboard tracks every agent of one run. It is not safe for concurrent use, except as AppendNeighbors describes.
 type Scoreboard struct {
 	mode                mode
@@ -79,6 +88,7 @@ type Scoreboard struct {
 	remoteStatuses []remoteStatus
 	dueMessages    dueMessages
 	retention
+	population
 
 	// The queues are ordered by clock, and an item is stale once its agent has advanced.
 	// An agent that the skew limit throttles stays in unchecked, or in travelers if it is one.
@@ -100,7 +110,10 @@ type Scoreboard struct {
 // New returns a scoreboard in which agent i has states[i] at config.FirstStep.
 func New(config Config, states []world.State) *Scoreboard {
 	board := newEmptyScoreboard(config, len(states), config.FirstStep)
-	board.countAgents(config.FirstStep, len(states))
+	if config.IDs != nil {
+		board.population = newPopulation(&config)
+	}
+	board.countAgents(config.FirstStep, board.CountLiving())
 	board.insertAgents(states)
 	return board
 }
