@@ -37,6 +37,7 @@ type Command struct {
 	//	*Command_PutLedger
 	//	*Command_PutClusterMap
 	//	*Command_PutReopenings
+	//	*Command_PutReuseStep
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -178,6 +179,15 @@ func (x *Command) GetPutReopenings() *PutReopenings {
 	return nil
 }
 
+func (x *Command) GetPutReuseStep() *PutReuseStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PutReuseStep); ok {
+			return x.PutReuseStep
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -231,6 +241,10 @@ type Command_PutReopenings struct {
 	PutReopenings *PutReopenings `protobuf:"bytes,15,opt,name=put_reopenings,json=putReopenings,proto3,oneof"`
 }
 
+type Command_PutReuseStep struct {
+	PutReuseStep *PutReuseStep `protobuf:"bytes,60,opt,name=put_reuse_step,json=putReuseStep,proto3,oneof"`
+}
+
 func (*Command_SaveRecords) isCommand_Kind() {}
 
 func (*Command_CreateRun) isCommand_Kind() {}
@@ -252,6 +266,8 @@ func (*Command_PutLedger) isCommand_Kind() {}
 func (*Command_PutClusterMap) isCommand_Kind() {}
 
 func (*Command_PutReopenings) isCommand_Kind() {}
+
+func (*Command_PutReuseStep) isCommand_Kind() {}
 
 // PutLedger replaces the ledger of an active run's catalog entry, without rewriting its settings.
 type PutLedger struct {
@@ -446,6 +462,8 @@ type CreateRun struct {
 	LastStep   int32 `protobuf:"varint,4,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
 	// The maxNameCount of AddUsage. If 0, as in logs of format 4, a shard totals 256 names and ignores the others.
 	MaxUsageNames int32 `protobuf:"varint,12,opt,name=max_usage_names,json=maxUsageNames,proto3" json:"max_usage_names,omitempty"`
+	// RunSpec.max_agents is set. agent_count then counts the initial agents.
+	HasBirths     bool `protobuf:"varint,60,opt,name=has_births,json=hasBirths,proto3" json:"has_births,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +533,75 @@ func (x *CreateRun) GetMaxUsageNames() int32 {
 	return 0
 }
 
+func (x *CreateRun) GetHasBirths() bool {
+	if x != nil {
+		return x.HasBirths
+	}
+	return false
+}
+
+// PutReuseStep lets a child take the index of an agent whose last step is below step. It is ignored unless generation
+// is the current one, and holds until that ends.
+type PutReuseStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunUid        uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	Generation    uint64                 `protobuf:"fixed64,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Step          int32                  `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutReuseStep) Reset() {
+	*x = PutReuseStep{}
+	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutReuseStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutReuseStep) ProtoMessage() {}
+
+func (x *PutReuseStep) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutReuseStep.ProtoReflect.Descriptor instead.
+func (*PutReuseStep) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PutReuseStep) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *PutReuseStep) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *PutReuseStep) GetStep() int32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
 // StageAgents stores initial records. It is ignored if the run does not exist or has a generation.
 type StageAgents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -530,7 +617,7 @@ type StageAgents struct {
 
 func (x *StageAgents) Reset() {
 	*x = StageAgents{}
-	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	mi := &file_outstep_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +629,7 @@ func (x *StageAgents) String() string {
 func (*StageAgents) ProtoMessage() {}
 
 func (x *StageAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	mi := &file_outstep_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +642,7 @@ func (x *StageAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageAgents.ProtoReflect.Descriptor instead.
 func (*StageAgents) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageAgents) GetBatch() *RecordBatch {
@@ -609,7 +696,7 @@ type OpenRun struct {
 
 func (x *OpenRun) Reset() {
 	*x = OpenRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +708,7 @@ func (x *OpenRun) String() string {
 func (*OpenRun) ProtoMessage() {}
 
 func (x *OpenRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +721,7 @@ func (x *OpenRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRun.ProtoReflect.Descriptor instead.
 func (*OpenRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenRun) GetRunUid() uint64 {
@@ -684,7 +771,7 @@ type PutReopenings struct {
 
 func (x *PutReopenings) Reset() {
 	*x = PutReopenings{}
-	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +783,7 @@ func (x *PutReopenings) String() string {
 func (*PutReopenings) ProtoMessage() {}
 
 func (x *PutReopenings) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +796,7 @@ func (x *PutReopenings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutReopenings.ProtoReflect.Descriptor instead.
 func (*PutReopenings) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutReopenings) GetRunUid() uint64 {
@@ -747,7 +834,7 @@ type RewindRun struct {
 
 func (x *RewindRun) Reset() {
 	*x = RewindRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +846,7 @@ func (x *RewindRun) String() string {
 func (*RewindRun) ProtoMessage() {}
 
 func (x *RewindRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +859,7 @@ func (x *RewindRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRun.ProtoReflect.Descriptor instead.
 func (*RewindRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RewindRun) GetRunUid() uint64 {
@@ -815,7 +902,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_outstep_v1_command_proto_msgTypes[9]
+	mi := &file_outstep_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +914,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[9]
+	mi := &file_outstep_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +927,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -895,7 +982,7 @@ type Reopening struct {
 
 func (x *Reopening) Reset() {
 	*x = Reopening{}
-	mi := &file_outstep_v1_command_proto_msgTypes[10]
+	mi := &file_outstep_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +994,7 @@ func (x *Reopening) String() string {
 func (*Reopening) ProtoMessage() {}
 
 func (x *Reopening) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[10]
+	mi := &file_outstep_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1007,7 @@ func (x *Reopening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reopening.ProtoReflect.Descriptor instead.
 func (*Reopening) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reopening) GetShard() int32 {
@@ -963,7 +1050,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_outstep_v1_command_proto_msgTypes[11]
+	mi := &file_outstep_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1062,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[11]
+	mi := &file_outstep_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1075,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lineage) GetGenerations() []*Generation {
@@ -1019,7 +1106,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_outstep_v1_command_proto_msgTypes[12]
+	mi := &file_outstep_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1118,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[12]
+	mi := &file_outstep_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1131,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Roster) GetWorkerIds() []uint64 {
@@ -1073,7 +1160,7 @@ var File_outstep_v1_command_proto protoreflect.FileDescriptor
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xeb\x04\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xad\x05\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -1090,7 +1177,8 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"put_ledger\x18\t \x01(\v2\x15.outstep.v1.PutLedgerH\x00R\tputLedger\x12@\n" +
 	"\x0fput_cluster_map\x18\n" +
 	" \x01(\v2\x16.outstep.v1.ClusterMapH\x00R\rputClusterMap\x12B\n" +
-	"\x0eput_reopenings\x18\x0f \x01(\v2\x19.outstep.v1.PutReopeningsH\x00R\rputReopeningsB\x06\n" +
+	"\x0eput_reopenings\x18\x0f \x01(\v2\x19.outstep.v1.PutReopeningsH\x00R\rputReopenings\x12@\n" +
+	"\x0eput_reuse_step\x18< \x01(\v2\x18.outstep.v1.PutReuseStepH\x00R\fputReuseStepB\x06\n" +
 	"\x04kind\"P\n" +
 	"\tPutLedger\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12*\n" +
@@ -1105,7 +1193,7 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x10reopening_number\x18\x04 \x01(\x04R\x0freopeningNumber\x12\x1f\n" +
 	"\vlast_writer\x18\x05 \x01(\x06R\n" +
-	"lastWriter\"\xa9\x01\n" +
+	"lastWriter\"\xc8\x01\n" +
 	"\tCreateRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1f\n" +
 	"\vagent_count\x18\x02 \x01(\x05R\n" +
@@ -1113,7 +1201,15 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"first_step\x18\x03 \x01(\x05R\tfirstStep\x12\x1b\n" +
 	"\tlast_step\x18\x04 \x01(\x05R\blastStep\x12&\n" +
-	"\x0fmax_usage_names\x18\f \x01(\x05R\rmaxUsageNames\"\xaf\x01\n" +
+	"\x0fmax_usage_names\x18\f \x01(\x05R\rmaxUsageNames\x12\x1d\n" +
+	"\n" +
+	"has_births\x18< \x01(\bR\thasBirths\"[\n" +
+	"\fPutReuseStep\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x06R\n" +
+	"generation\x12\x12\n" +
+	"\x04step\x18\x03 \x01(\x05R\x04step\"\xaf\x01\n" +
 	"\vStageAgents\x12-\n" +
 	"\x05batch\x18\x01 \x01(\v2\x17.outstep.v1.RecordBatchR\x05batch\x12\x1f\n" +
 	"\vfirst_agent\x18\x02 \x01(\x05R\n" +
@@ -1178,52 +1274,54 @@ func file_outstep_v1_command_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_command_proto_rawDescData
 }
 
-var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_outstep_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: outstep.v1.Command
 	(*PutLedger)(nil),     // 1: outstep.v1.PutLedger
 	(*SaveRecords)(nil),   // 2: outstep.v1.SaveRecords
 	(*RecordBatch)(nil),   // 3: outstep.v1.RecordBatch
 	(*CreateRun)(nil),     // 4: outstep.v1.CreateRun
-	(*StageAgents)(nil),   // 5: outstep.v1.StageAgents
-	(*OpenRun)(nil),       // 6: outstep.v1.OpenRun
-	(*PutReopenings)(nil), // 7: outstep.v1.PutReopenings
-	(*RewindRun)(nil),     // 8: outstep.v1.RewindRun
-	(*Generation)(nil),    // 9: outstep.v1.Generation
-	(*Reopening)(nil),     // 10: outstep.v1.Reopening
-	(*Lineage)(nil),       // 11: outstep.v1.Lineage
-	(*Roster)(nil),        // 12: outstep.v1.Roster
-	(*Run)(nil),           // 13: outstep.v1.Run
-	(*ClusterMap)(nil),    // 14: outstep.v1.ClusterMap
-	(*Ledger)(nil),        // 15: outstep.v1.Ledger
-	(*Message)(nil),       // 16: outstep.v1.Message
+	(*PutReuseStep)(nil),  // 5: outstep.v1.PutReuseStep
+	(*StageAgents)(nil),   // 6: outstep.v1.StageAgents
+	(*OpenRun)(nil),       // 7: outstep.v1.OpenRun
+	(*PutReopenings)(nil), // 8: outstep.v1.PutReopenings
+	(*RewindRun)(nil),     // 9: outstep.v1.RewindRun
+	(*Generation)(nil),    // 10: outstep.v1.Generation
+	(*Reopening)(nil),     // 11: outstep.v1.Reopening
+	(*Lineage)(nil),       // 12: outstep.v1.Lineage
+	(*Roster)(nil),        // 13: outstep.v1.Roster
+	(*Run)(nil),           // 14: outstep.v1.Run
+	(*ClusterMap)(nil),    // 15: outstep.v1.ClusterMap
+	(*Ledger)(nil),        // 16: outstep.v1.Ledger
+	(*Message)(nil),       // 17: outstep.v1.Message
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
 	2,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
 	4,  // 1: outstep.v1.Command.create_run:type_name -> outstep.v1.CreateRun
-	5,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
-	13, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
-	12, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
-	6,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
-	8,  // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
+	6,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
+	14, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
+	13, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
+	7,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
+	9,  // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
 	1,  // 7: outstep.v1.Command.put_ledger:type_name -> outstep.v1.PutLedger
-	14, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
-	7,  // 9: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
-	15, // 10: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
-	3,  // 11: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
-	3,  // 12: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	16, // 13: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
-	9,  // 14: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
-	10, // 15: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
-	9,  // 16: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
-	10, // 17: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
-	9,  // 18: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	13, // 19: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
+	8,  // 9: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
+	5,  // 10: outstep.v1.Command.put_reuse_step:type_name -> outstep.v1.PutReuseStep
+	16, // 11: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
+	3,  // 12: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
+	3,  // 13: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
+	17, // 14: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
+	10, // 15: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	11, // 16: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
+	10, // 17: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	11, // 18: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
+	10, // 19: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	14, // 20: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -1246,6 +1344,7 @@ func file_outstep_v1_command_proto_init() {
 		(*Command_PutLedger)(nil),
 		(*Command_PutClusterMap)(nil),
 		(*Command_PutReopenings)(nil),
+		(*Command_PutReuseStep)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1253,7 +1352,7 @@ func file_outstep_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_command_proto_rawDesc), len(file_outstep_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

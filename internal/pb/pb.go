@@ -24,8 +24,12 @@ func (spec *RunSpec) GetRules() world.Rules {
 		MaxSkew:      world.Step(spec.GetMaxSkew()),
 		MaxNeighbors: int(spec.GetMaxNeighbors()),
 		Lookahead:    world.Step(spec.GetLookahead()),
+		HasBirths:    spec.HasBirths(),
 	}
 }
+
+// HasBirths reports whether responses may spawn and remove agents.
+func (spec *RunSpec) HasBirths() bool { return spec.GetMaxAgents() != 0 }
 
 // FindParams returns the params of the requests of step.
 func (spec *RunSpec) FindParams(step world.Step) string {
@@ -134,6 +138,8 @@ func SumProgress(shards []*Progress) *Progress {
 		total.ReusedSteps += shard.GetReusedSteps()
 		total.SkippedSteps += shard.GetSkippedSteps()
 		total.RewoundSteps += shard.GetRewoundSteps()
+		total.BirthCount += shard.GetBirthCount()
+		total.RemovalCount += shard.GetRemovalCount()
 		for name, amount := range shard.GetUsage() {
 			total.Usage[name] += amount
 		}

@@ -1343,7 +1343,11 @@ type RunSpec struct {
 	Metric       Metric `protobuf:"varint,9,opt,name=metric,proto3,enum=outstep.v1.Metric" json:"metric,omitempty"`
 	MaxSkew      int32  `protobuf:"varint,10,opt,name=max_skew,json=maxSkew,proto3" json:"max_skew,omitempty"`
 	MaxNeighbors int32  `protobuf:"varint,11,opt,name=max_neighbors,json=maxNeighbors,proto3" json:"max_neighbors,omitempty"`
-	Model        *Model `protobuf:"bytes,12,opt,name=model,proto3" json:"model,omitempty"`
+	// Unless 0, responses may spawn and remove agents, and the run pauses once it has had more ids than this.
+	MaxAgents int32 `protobuf:"varint,60,opt,name=max_agents,json=maxAgents,proto3" json:"max_agents,omitempty"`
+	// An initial agent has an id that a child of a later step could get.
+	HasInitialChildIds bool   `protobuf:"varint,61,opt,name=has_initial_child_ids,json=hasInitialChildIds,proto3" json:"has_initial_child_ids,omitempty"`
+	Model              *Model `protobuf:"bytes,12,opt,name=model,proto3" json:"model,omitempty"`
 	// Compact JSON that every request carries, unless empty.
 	Params string `protobuf:"bytes,30,opt,name=params,proto3" json:"params,omitempty"`
 	// Unless empty, the name of the run whose responses answer equal requests.
@@ -1469,6 +1473,20 @@ func (x *RunSpec) GetMaxNeighbors() int32 {
 		return x.MaxNeighbors
 	}
 	return 0
+}
+
+func (x *RunSpec) GetMaxAgents() int32 {
+	if x != nil {
+		return x.MaxAgents
+	}
+	return 0
+}
+
+func (x *RunSpec) GetHasInitialChildIds() bool {
+	if x != nil {
+		return x.HasInitialChildIds
+	}
+	return false
 }
 
 func (x *RunSpec) GetModel() *Model {
@@ -2069,7 +2087,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x04kind\x18\x05 \x01(\x0e2\x1b.outstep.v1.ModelChangeKindR\x04kind\x12'\n" +
 	"\x0fservice_version\x18\x06 \x01(\tR\x0eserviceVersion\x12+\n" +
 	"\x11replaced_versions\x18\a \x03(\tR\x10replacedVersions\x128\n" +
-	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xee\x05\n" +
+	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xc0\x06\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +
@@ -2084,7 +2102,10 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x06metric\x18\t \x01(\x0e2\x12.outstep.v1.MetricR\x06metric\x12\x19\n" +
 	"\bmax_skew\x18\n" +
 	" \x01(\x05R\amaxSkew\x12#\n" +
-	"\rmax_neighbors\x18\v \x01(\x05R\fmaxNeighbors\x12'\n" +
+	"\rmax_neighbors\x18\v \x01(\x05R\fmaxNeighbors\x12\x1d\n" +
+	"\n" +
+	"max_agents\x18< \x01(\x05R\tmaxAgents\x121\n" +
+	"\x15has_initial_child_ids\x18= \x01(\bR\x12hasInitialChildIds\x12'\n" +
 	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\x12\x16\n" +
 	"\x06params\x18\x1e \x01(\tR\x06params\x12\x1d\n" +
 	"\n" +

@@ -480,8 +480,8 @@ func (x *GetProgressRequest) GetAllowStale() bool {
 	return false
 }
 
-// Progress covers one shard's agents. A shard without agents reports the run's
-// last step as min_step and its first step as max_step.
+// Progress covers one shard's agents. A shard without living agents reports the run's
+// last step as min_step. One that never had any reports the first step as max_step.
 type Progress struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	MinStep int32                  `protobuf:"varint,1,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
@@ -503,6 +503,9 @@ type Progress struct {
 	IdleSteps int64 `protobuf:"varint,9,opt,name=idle_steps,json=idleSteps,proto3" json:"idle_steps,omitempty"`
 	// The part of saved_steps whose response was taken from another run.
 	ReusedSteps int64 `protobuf:"varint,15,opt,name=reused_steps,json=reusedSteps,proto3" json:"reused_steps,omitempty"`
+	// The saved first records of children, which saved_steps excludes, and the saved last records of removed agents.
+	BirthCount   int32 `protobuf:"varint,60,opt,name=birth_count,json=birthCount,proto3" json:"birth_count,omitempty"`
+	RemovalCount int32 `protobuf:"varint,61,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
 	// The part of saved_steps that has an error in place of a response.
 	SkippedSteps  int64 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -616,6 +619,20 @@ func (x *Progress) GetReusedSteps() int64 {
 	return 0
 }
 
+func (x *Progress) GetBirthCount() int32 {
+	if x != nil {
+		return x.BirthCount
+	}
+	return 0
+}
+
+func (x *Progress) GetRemovalCount() int32 {
+	if x != nil {
+		return x.RemovalCount
+	}
+	return 0
+}
+
 func (x *Progress) GetSkippedSteps() int64 {
 	if x != nil {
 		return x.SkippedSteps
@@ -630,7 +647,10 @@ type GetRecordRequest struct {
 	Step  int32                  `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
 	Wait  *durationpb.Duration   `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
 	// If positive, a larger record is refused with OUT_OF_RANGE.
-	MaxBytes      int32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes int32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// In a run with births, this selects one of the agents that have had the index. The response has no record if that
+	// agent was removed before step.
+	FirstStep     int32 `protobuf:"varint,60,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +716,13 @@ func (x *GetRecordRequest) GetWait() *durationpb.Duration {
 func (x *GetRecordRequest) GetMaxBytes() int32 {
 	if x != nil {
 		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *GetRecordRequest) GetFirstStep() int32 {
+	if x != nil {
+		return x.FirstStep
 	}
 	return 0
 }
@@ -1160,6 +1187,7 @@ type FindAgentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RunUid        uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
 	Ids           []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	HasBirths     bool                   `protobuf:"varint,60,opt,name=has_births,json=hasBirths,proto3" json:"has_births,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,9 +1236,123 @@ func (x *FindAgentsRequest) GetIds() []string {
 	return nil
 }
 
+func (x *FindAgentsRequest) GetHasBirths() bool {
+	if x != nil {
+		return x.HasBirths
+	}
+	return false
+}
+
+type FindChildrenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Ids           []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindChildrenRequest) Reset() {
+	*x = FindChildrenRequest{}
+	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindChildrenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindChildrenRequest) ProtoMessage() {}
+
+func (x *FindChildrenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindChildrenRequest.ProtoReflect.Descriptor instead.
+func (*FindChildrenRequest) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FindChildrenRequest) GetRun() *ShardRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *FindChildrenRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type FindChildrenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of each id, or -1 unless the shard has saved its birth.
+	Agents []int32 `protobuf:"zigzag32,1,rep,packed,name=agents,proto3" json:"agents,omitempty"`
+	// The shard saves no further birth up to this step.
+	MinStep       int32 `protobuf:"varint,2,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindChildrenResponse) Reset() {
+	*x = FindChildrenResponse{}
+	mi := &file_outstep_v1_shard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindChildrenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindChildrenResponse) ProtoMessage() {}
+
+func (x *FindChildrenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_shard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindChildrenResponse.ProtoReflect.Descriptor instead.
+func (*FindChildrenResponse) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FindChildrenResponse) GetAgents() []int32 {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
+}
+
+func (x *FindChildrenResponse) GetMinStep() int32 {
+	if x != nil {
+		return x.MinStep
+	}
+	return 0
+}
+
 type FindAgentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of each id, or -1 if no agent has it.
+	// With has_births, it is instead the first step of a child, 0 for an initial agent, or -2 if that is not decided yet.
 	Agents        []int32 `protobuf:"zigzag32,1,rep,packed,name=agents,proto3" json:"agents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1218,7 +1360,7 @@ type FindAgentsResponse struct {
 
 func (x *FindAgentsResponse) Reset() {
 	*x = FindAgentsResponse{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	mi := &file_outstep_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1372,7 @@ func (x *FindAgentsResponse) String() string {
 func (*FindAgentsResponse) ProtoMessage() {}
 
 func (x *FindAgentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	mi := &file_outstep_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1385,7 @@ func (x *FindAgentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAgentsResponse.ProtoReflect.Descriptor instead.
 func (*FindAgentsResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindAgentsResponse) GetAgents() []int32 {
@@ -1269,7 +1411,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[18]
+	mi := &file_outstep_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1423,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[18]
+	mi := &file_outstep_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1436,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FollowRequest) GetRun() *ShardRun {
@@ -1346,7 +1488,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[19]
+	mi := &file_outstep_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1500,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[19]
+	mi := &file_outstep_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1513,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FollowResponse) GetRecords() []byte {
@@ -1420,7 +1562,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[20]
+	mi := &file_outstep_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1574,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[20]
+	mi := &file_outstep_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1587,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Routing) GetNodeId() uint64 {
@@ -1514,7 +1656,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[21]
+	mi := &file_outstep_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1668,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[21]
+	mi := &file_outstep_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1681,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1571,7 +1713,7 @@ type ClusterEvidence struct {
 
 func (x *ClusterEvidence) Reset() {
 	*x = ClusterEvidence{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[22]
+	mi := &file_outstep_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1725,7 @@ func (x *ClusterEvidence) String() string {
 func (*ClusterEvidence) ProtoMessage() {}
 
 func (x *ClusterEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[22]
+	mi := &file_outstep_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1738,7 @@ func (x *ClusterEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvidence.ProtoReflect.Descriptor instead.
 func (*ClusterEvidence) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClusterEvidence) GetClusterId() uint64 {
@@ -1646,7 +1788,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[23]
+	mi := &file_outstep_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1800,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[23]
+	mi := &file_outstep_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1813,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardRoute) GetLeader() uint64 {
@@ -1731,7 +1873,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[24]
+	mi := &file_outstep_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1885,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[24]
+	mi := &file_outstep_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1898,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeStatus) GetRouting() *Routing {
@@ -1828,7 +1970,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\x12!\n" +
 	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\x12\x1f\n" +
 	"\vallow_stale\x18\x06 \x01(\bR\n" +
-	"allowStale\"\xf0\x03\n" +
+	"allowStale\"\xb6\x04\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +
@@ -1845,18 +1987,23 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\alineage\x18\b \x01(\v2\x13.outstep.v1.LineageR\alineage\x12\x1d\n" +
 	"\n" +
 	"idle_steps\x18\t \x01(\x03R\tidleSteps\x12!\n" +
-	"\freused_steps\x18\x0f \x01(\x03R\vreusedSteps\x12#\n" +
+	"\freused_steps\x18\x0f \x01(\x03R\vreusedSteps\x12\x1f\n" +
+	"\vbirth_count\x18< \x01(\x05R\n" +
+	"birthCount\x12#\n" +
+	"\rremoval_count\x18= \x01(\x05R\fremovalCount\x12#\n" +
 	"\rskipped_steps\x18( \x01(\x03R\fskippedSteps\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb0\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xcf\x01\n" +
 	"\x10GetRecordRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\x05R\x04step\x12-\n" +
 	"\x04wait\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\x05R\bmaxBytes\"\xa5\x03\n" +
+	"\tmax_bytes\x18\x05 \x01(\x05R\bmaxBytes\x12\x1d\n" +
+	"\n" +
+	"first_step\x18< \x01(\x05R\tfirstStep\"\xa5\x03\n" +
 	"\x12ScanRecordsRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1d\n" +
 	"\n" +
@@ -1906,10 +2053,18 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\acursors\x18\x03 \x03(\v2\x16.outstep.v1.MailboxKeyR\acursors\x12\x1b\n" +
 	"\tlast_step\x18\x04 \x01(\x05R\blastStep\x12!\n" +
 	"\fomits_bodies\x18\x05 \x01(\bR\vomitsBodies\x12+\n" +
-	"\x11verifies_messages\x18\x06 \x01(\bR\x10verifiesMessages\">\n" +
+	"\x11verifies_messages\x18\x06 \x01(\bR\x10verifiesMessages\"]\n" +
 	"\x11FindAgentsRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\tR\x03ids\",\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x1d\n" +
+	"\n" +
+	"has_births\x18< \x01(\bR\thasBirths\"O\n" +
+	"\x13FindChildrenRequest\x12&\n" +
+	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\"I\n" +
+	"\x14FindChildrenResponse\x12\x16\n" +
+	"\x06agents\x18\x01 \x03(\x11R\x06agents\x12\x19\n" +
+	"\bmin_step\x18\x02 \x01(\x05R\aminStep\",\n" +
 	"\x12FindAgentsResponse\x12\x16\n" +
 	"\x06agents\x18\x01 \x03(\x11R\x06agents\"\xb7\x01\n" +
 	"\rFollowRequest\x12&\n" +
@@ -1978,78 +2133,81 @@ func file_outstep_v1_shard_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_shard_proto_rawDescData
 }
 
-var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_outstep_v1_shard_proto_goTypes = []any{
-	(*ProposeRequest)(nil),      // 0: outstep.v1.ProposeRequest
-	(*SaveRequest)(nil),         // 1: outstep.v1.SaveRequest
-	(*SaveResponse)(nil),        // 2: outstep.v1.SaveResponse
-	(*GetRunRequest)(nil),       // 3: outstep.v1.GetRunRequest
-	(*ListRunsResponse)(nil),    // 4: outstep.v1.ListRunsResponse
-	(*ShardRun)(nil),            // 5: outstep.v1.ShardRun
-	(*AgentIDs)(nil),            // 6: outstep.v1.AgentIDs
-	(*GetProgressRequest)(nil),  // 7: outstep.v1.GetProgressRequest
-	(*Progress)(nil),            // 8: outstep.v1.Progress
-	(*GetRecordRequest)(nil),    // 9: outstep.v1.GetRecordRequest
-	(*ScanRecordsRequest)(nil),  // 10: outstep.v1.ScanRecordsRequest
-	(*FetchValuesRequest)(nil),  // 11: outstep.v1.FetchValuesRequest
-	(*ValueKey)(nil),            // 12: outstep.v1.ValueKey
-	(*FetchValuesResponse)(nil), // 13: outstep.v1.FetchValuesResponse
-	(*DeltaChain)(nil),          // 14: outstep.v1.DeltaChain
-	(*ReadMessagesRequest)(nil), // 15: outstep.v1.ReadMessagesRequest
-	(*FindAgentsRequest)(nil),   // 16: outstep.v1.FindAgentsRequest
-	(*FindAgentsResponse)(nil),  // 17: outstep.v1.FindAgentsResponse
-	(*FollowRequest)(nil),       // 18: outstep.v1.FollowRequest
-	(*FollowResponse)(nil),      // 19: outstep.v1.FollowResponse
-	(*Routing)(nil),             // 20: outstep.v1.Routing
-	(*LogPosition)(nil),         // 21: outstep.v1.LogPosition
-	(*ClusterEvidence)(nil),     // 22: outstep.v1.ClusterEvidence
-	(*ShardRoute)(nil),          // 23: outstep.v1.ShardRoute
-	(*NodeStatus)(nil),          // 24: outstep.v1.NodeStatus
-	nil,                         // 25: outstep.v1.Progress.UsageEntry
-	nil,                         // 26: outstep.v1.FetchValuesResponse.ChainsEntry
-	nil,                         // 27: outstep.v1.Routing.CommitsEntry
-	nil,                         // 28: outstep.v1.ClusterEvidence.CommitsEntry
-	(*Command)(nil),             // 29: outstep.v1.Command
-	(*RecordBatch)(nil),         // 30: outstep.v1.RecordBatch
-	(*Run)(nil),                 // 31: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 32: google.protobuf.Duration
-	(*Lineage)(nil),             // 33: outstep.v1.Lineage
-	(*MailboxKey)(nil),          // 34: outstep.v1.MailboxKey
-	(*Server)(nil),              // 35: outstep.v1.Server
+	(*ProposeRequest)(nil),       // 0: outstep.v1.ProposeRequest
+	(*SaveRequest)(nil),          // 1: outstep.v1.SaveRequest
+	(*SaveResponse)(nil),         // 2: outstep.v1.SaveResponse
+	(*GetRunRequest)(nil),        // 3: outstep.v1.GetRunRequest
+	(*ListRunsResponse)(nil),     // 4: outstep.v1.ListRunsResponse
+	(*ShardRun)(nil),             // 5: outstep.v1.ShardRun
+	(*AgentIDs)(nil),             // 6: outstep.v1.AgentIDs
+	(*GetProgressRequest)(nil),   // 7: outstep.v1.GetProgressRequest
+	(*Progress)(nil),             // 8: outstep.v1.Progress
+	(*GetRecordRequest)(nil),     // 9: outstep.v1.GetRecordRequest
+	(*ScanRecordsRequest)(nil),   // 10: outstep.v1.ScanRecordsRequest
+	(*FetchValuesRequest)(nil),   // 11: outstep.v1.FetchValuesRequest
+	(*ValueKey)(nil),             // 12: outstep.v1.ValueKey
+	(*FetchValuesResponse)(nil),  // 13: outstep.v1.FetchValuesResponse
+	(*DeltaChain)(nil),           // 14: outstep.v1.DeltaChain
+	(*ReadMessagesRequest)(nil),  // 15: outstep.v1.ReadMessagesRequest
+	(*FindAgentsRequest)(nil),    // 16: outstep.v1.FindAgentsRequest
+	(*FindChildrenRequest)(nil),  // 17: outstep.v1.FindChildrenRequest
+	(*FindChildrenResponse)(nil), // 18: outstep.v1.FindChildrenResponse
+	(*FindAgentsResponse)(nil),   // 19: outstep.v1.FindAgentsResponse
+	(*FollowRequest)(nil),        // 20: outstep.v1.FollowRequest
+	(*FollowResponse)(nil),       // 21: outstep.v1.FollowResponse
+	(*Routing)(nil),              // 22: outstep.v1.Routing
+	(*LogPosition)(nil),          // 23: outstep.v1.LogPosition
+	(*ClusterEvidence)(nil),      // 24: outstep.v1.ClusterEvidence
+	(*ShardRoute)(nil),           // 25: outstep.v1.ShardRoute
+	(*NodeStatus)(nil),           // 26: outstep.v1.NodeStatus
+	nil,                          // 27: outstep.v1.Progress.UsageEntry
+	nil,                          // 28: outstep.v1.FetchValuesResponse.ChainsEntry
+	nil,                          // 29: outstep.v1.Routing.CommitsEntry
+	nil,                          // 30: outstep.v1.ClusterEvidence.CommitsEntry
+	(*Command)(nil),              // 31: outstep.v1.Command
+	(*RecordBatch)(nil),          // 32: outstep.v1.RecordBatch
+	(*Run)(nil),                  // 33: outstep.v1.Run
+	(*durationpb.Duration)(nil),  // 34: google.protobuf.Duration
+	(*Lineage)(nil),              // 35: outstep.v1.Lineage
+	(*MailboxKey)(nil),           // 36: outstep.v1.MailboxKey
+	(*Server)(nil),               // 37: outstep.v1.Server
 }
 var file_outstep_v1_shard_proto_depIdxs = []int32{
-	29, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
-	30, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
-	31, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
+	31, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
+	32, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
+	33, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
 	5,  // 3: outstep.v1.GetProgressRequest.run:type_name -> outstep.v1.ShardRun
-	32, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
-	25, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
-	33, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
+	34, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
+	27, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
+	35, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
 	5,  // 7: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
-	32, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
+	34, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
 	5,  // 9: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
 	5,  // 10: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
 	12, // 11: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
-	26, // 12: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
+	28, // 12: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
 	5,  // 13: outstep.v1.ReadMessagesRequest.run:type_name -> outstep.v1.ShardRun
-	34, // 14: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
-	5,  // 15: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
-	32, // 16: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
-	8,  // 17: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
-	34, // 18: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
-	23, // 19: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
-	35, // 20: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
-	27, // 21: outstep.v1.Routing.commits:type_name -> outstep.v1.Routing.CommitsEntry
-	28, // 22: outstep.v1.ClusterEvidence.commits:type_name -> outstep.v1.ClusterEvidence.CommitsEntry
-	20, // 23: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	14, // 24: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
-	21, // 25: outstep.v1.Routing.CommitsEntry.value:type_name -> outstep.v1.LogPosition
-	21, // 26: outstep.v1.ClusterEvidence.CommitsEntry.value:type_name -> outstep.v1.LogPosition
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	36, // 14: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
+	5,  // 15: outstep.v1.FindChildrenRequest.run:type_name -> outstep.v1.ShardRun
+	5,  // 16: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
+	34, // 17: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
+	8,  // 18: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
+	36, // 19: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
+	25, // 20: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
+	37, // 21: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
+	29, // 22: outstep.v1.Routing.commits:type_name -> outstep.v1.Routing.CommitsEntry
+	30, // 23: outstep.v1.ClusterEvidence.commits:type_name -> outstep.v1.ClusterEvidence.CommitsEntry
+	22, // 24: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
+	14, // 25: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
+	23, // 26: outstep.v1.Routing.CommitsEntry.value:type_name -> outstep.v1.LogPosition
+	23, // 27: outstep.v1.ClusterEvidence.CommitsEntry.value:type_name -> outstep.v1.LogPosition
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_shard_proto_init() }
@@ -2068,7 +2226,7 @@ func file_outstep_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_shard_proto_rawDesc), len(file_outstep_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

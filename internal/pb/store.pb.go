@@ -109,8 +109,11 @@ type StoredRun struct {
 	OpenTerm uint64 `protobuf:"varint,3,opt,name=open_term,json=openTerm,proto3" json:"open_term,omitempty"`
 	// The generation of the last RewindRun, or 0.
 	RewindGeneration uint64 `protobuf:"fixed64,4,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The highest PutReuseStep.step of the generation reuse_generation.
+	ReuseStep       int32  `protobuf:"varint,60,opt,name=reuse_step,json=reuseStep,proto3" json:"reuse_step,omitempty"`
+	ReuseGeneration uint64 `protobuf:"fixed64,61,opt,name=reuse_generation,json=reuseGeneration,proto3" json:"reuse_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredRun) Reset() {
@@ -171,6 +174,20 @@ func (x *StoredRun) GetRewindGeneration() uint64 {
 	return 0
 }
 
+func (x *StoredRun) GetReuseStep() int32 {
+	if x != nil {
+		return x.ReuseStep
+	}
+	return 0
+}
+
+func (x *StoredRun) GetReuseGeneration() uint64 {
+	if x != nil {
+		return x.ReuseGeneration
+	}
+	return 0
+}
+
 var File_outstep_v1_store_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_store_proto_rawDesc = "" +
@@ -183,14 +200,17 @@ const file_outstep_v1_store_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\x05R\n" +
 	"shardCount\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\"\xbe\x01\n" +
+	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\"\x88\x02\n" +
 	"\tStoredRun\x125\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x15.outstep.v1.CreateRunR\n" +
 	"definition\x120\n" +
 	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\x12\x1b\n" +
 	"\topen_term\x18\x03 \x01(\x04R\bopenTerm\x12+\n" +
-	"\x11rewind_generation\x18\x04 \x01(\x06R\x10rewindGenerationB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x11rewind_generation\x18\x04 \x01(\x06R\x10rewindGeneration\x12\x1d\n" +
+	"\n" +
+	"reuse_step\x18< \x01(\x05R\treuseStep\x12)\n" +
+	"\x10reuse_generation\x18= \x01(\x06R\x0freuseGenerationB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_store_proto_rawDescOnce sync.Once

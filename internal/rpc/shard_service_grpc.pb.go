@@ -26,6 +26,7 @@ const (
 	ShardService_GetRun_FullMethodName        = "/outstep.v1.ShardService/GetRun"
 	ShardService_ListRuns_FullMethodName      = "/outstep.v1.ShardService/ListRuns"
 	ShardService_ListAgentIDs_FullMethodName  = "/outstep.v1.ShardService/ListAgentIDs"
+	ShardService_FindChildren_FullMethodName  = "/outstep.v1.ShardService/FindChildren"
 	ShardService_GetProgress_FullMethodName   = "/outstep.v1.ShardService/GetProgress"
 	ShardService_GetRecord_FullMethodName     = "/outstep.v1.ShardService/GetRecord"
 	ShardService_ScanRecords_FullMethodName   = "/outstep.v1.ShardService/ScanRecords"
@@ -55,6 +56,8 @@ type ShardServiceClient interface {
 	ListRuns(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.ListRunsResponse, error)
 	// Shard 0. Ids in id order.
 	ListAgentIDs(ctx context.Context, in *pb.ShardRun, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.AgentIDs], error)
+	// Linearizable.
+	FindChildren(ctx context.Context, in *pb.FindChildrenRequest, opts ...grpc.CallOption) (*pb.FindChildrenResponse, error)
 	// Linearizable.
 	GetProgress(ctx context.Context, in *pb.GetProgressRequest, opts ...grpc.CallOption) (*pb.Progress, error)
 	// Returns one resolved record.
@@ -145,6 +148,16 @@ func (c *shardServiceClient) ListAgentIDs(ctx context.Context, in *pb.ShardRun, 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_ListAgentIDsClient = grpc.ServerStreamingClient[pb.AgentIDs]
+
+func (c *shardServiceClient) FindChildren(ctx context.Context, in *pb.FindChildrenRequest, opts ...grpc.CallOption) (*pb.FindChildrenResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.FindChildrenResponse)
+	err := c.cc.Invoke(ctx, ShardService_FindChildren_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *shardServiceClient) GetProgress(ctx context.Context, in *pb.GetProgressRequest, opts ...grpc.CallOption) (*pb.Progress, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -282,6 +295,8 @@ type ShardServiceServer interface {
 	// Shard 0. Ids in id order.
 	ListAgentIDs(*pb.ShardRun, grpc.ServerStreamingServer[pb.AgentIDs]) error
 	// Linearizable.
+	FindChildren(context.Context, *pb.FindChildrenRequest) (*pb.FindChildrenResponse, error)
+	// Linearizable.
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.Progress, error)
 	// Returns one resolved record.
 	GetRecord(context.Context, *pb.GetRecordRequest) (*pb.RecordBatch, error)
@@ -324,6 +339,9 @@ func (UnimplementedShardServiceServer) ListRuns(context.Context, *emptypb.Empty)
 }
 func (UnimplementedShardServiceServer) ListAgentIDs(*pb.ShardRun, grpc.ServerStreamingServer[pb.AgentIDs]) error {
 	return status.Error(codes.Unimplemented, "method ListAgentIDs not implemented")
+}
+func (UnimplementedShardServiceServer) FindChildren(context.Context, *pb.FindChildrenRequest) (*pb.FindChildrenResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindChildren not implemented")
 }
 func (UnimplementedShardServiceServer) GetProgress(context.Context, *pb.GetProgressRequest) (*pb.Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetProgress not implemented")
@@ -441,6 +459,24 @@ func _ShardService_ListAgentIDs_Handler(srv interface{}, stream grpc.ServerStrea
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_ListAgentIDsServer = grpc.ServerStreamingServer[pb.AgentIDs]
+
+func _ShardService_FindChildren_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.FindChildrenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServiceServer).FindChildren(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ShardService_FindChildren_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServiceServer).FindChildren(ctx, req.(*pb.FindChildrenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _ShardService_GetProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(pb.GetProgressRequest)
@@ -576,6 +612,10 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRuns",
 			Handler:    _ShardService_ListRuns_Handler,
+		},
+		{
+			MethodName: "FindChildren",
+			Handler:    _ShardService_FindChildren_Handler,
 		},
 		{
 			MethodName: "GetProgress",

@@ -70,6 +70,7 @@ func ValidatePartialSpec(spec *pb.RunSpec) error {
 		validateParams(spec.GetParams()),
 		validateLabels(spec.GetLabels()),
 		validateEffects(spec),
+		validateMaxAgents(spec),
 		validateTimeouts(model),
 		validateUsageLimits("model.budget", model.GetBudget()),
 		validateUsageLimits("model.max_usage_per_second", model.GetMaxUsagePerSecond()),
