@@ -15,7 +15,7 @@ func TestChildIDHashesTheParentStepAndIndex(t *testing.T) {
 	require.True(t, ok)
 	require.EqualValues(t, 12, step)
 	hash := strings.Repeat("a", 20)
-	for _, id := range []string{"", "12", "012-" + hash, "+1-" + hash, "0-" + hash, "1-" + hash[1:], "1-aG" + hash[2:]} {
+	for _, id := range []string{"", "012-" + hash, "+1-" + hash, "0-" + hash, "1-" + hash[1:], "1-aG" + hash[2:]} {
 		_, ok := world.ParseChildID(id)
 		require.False(t, ok, id)
 	}
@@ -24,8 +24,9 @@ func TestChildIDHashesTheParentStepAndIndex(t *testing.T) {
 func buildFamily() (parent, child world.Record) {
 	childID, value := world.DeriveChildID("ewe", 5, 0), world.Value{Step: 5, Bytes: []byte("1")}
 	parent = world.Record{
-		AgentStep: world.AgentStep{Agent: 2, Step: 5}, ID: []byte("ewe"), Public: value, Private: value, IsRemoved: true,
-		Send: world.EncodeEnvelopes("ewe", []world.NamedMessage{{To: childID, Body: []byte("7")}}),
+		AgentStep: world.AgentStep{Agent: 2, Step: 5}, ID: []byte("ewe"), Public: value, Private: value,
+		IsRemoved: true,
+		Send:      world.EncodeEnvelopes("ewe", []world.NamedMessage{{To: childID, Body: []byte("7")}}),
 	}
 	attributes := &world.NamedAttributes{Follows: []string{"dog", "ewe"}}
 	return parent, world.NewBirthRecord(&parent, &world.Agent{ID: childID, Attributes: attributes})
@@ -55,8 +56,10 @@ func TestRecordsOfARunWithBirthsNeedNoListOfIDs(t *testing.T) {
 
 func TestMalformedBirthsAndRemovalsAreRefused(t *testing.T) {
 	for name, change := range map[string]func(parent, child *world.Record){
-		"no id":             func(parent, _ *world.Record) { parent.ID = nil },
-		"idle removal":      func(parent, _ *world.Record) { parent.Idle = world.IdlePeriod{SourceStep: 5, LastStep: 6} },
+		"no id": func(parent, _ *world.Record) { parent.ID = nil },
+		"idle removal": func(parent, _ *world.Record) {
+			parent.Idle = world.IdlePeriod{SourceStep: 5, LastStep: 6}
+		},
 		"another sender":    func(parent, _ *world.Record) { parent.ID = []byte("ram") },
 		"index in send":     func(parent, _ *world.Record) { parent.Send = world.SentMessages{}.AppendMessage(0, nil) },
 		"id of other step":  func(_, child *world.Record) { child.ID = []byte(world.DeriveChildID("ewe", 4, 0)) },

@@ -246,8 +246,9 @@ func buildFamily(previous *world.Record, input *Input, result *Result) []world.R
 		return world.Value{Step: request.Step, Bytes: bytes.Clone(next)}
 	}
 	parent := world.Record{
-		AgentStep: world.AgentStep{Agent: previous.Agent, Step: request.Step}, ID: previous.ID, Position: agent.Position,
-		Public: replaceValue(previous.Public, agent.Public), Private: replaceValue(previous.Private, agent.Private),
+		AgentStep: world.AgentStep{Agent: previous.Agent, Step: request.Step}, ID: previous.ID,
+		Position: agent.Position,
+		Public:   replaceValue(previous.Public, agent.Public), Private: replaceValue(previous.Private, agent.Private),
 		Output: result.Output, InputDigest: input.hasher.ComputeDigest(request), Idle: result.Idle,
 		Attributes: agent.Attributes.EncodeWithIDs(), Send: world.EncodeEnvelopes(agent.ID, result.Send),
 		InboxBacklog: input.InboxBacklog, IsRemoved: result.IsRemoved,

@@ -26,7 +26,8 @@ func newFamilyScript() familyScript {
 				Position: world.Position{X: 11}, Spawn: []world.Agent{lamb},
 				Send: []world.NamedMessage{{To: lambID, Body: []byte("1")}},
 			},
-			2: {Position: world.Position{X: 11}, IsRemoved: true, Send: []world.NamedMessage{{To: "ewe", Body: []byte("2")}}},
+			2: {Position: world.Position{X: 11}, IsRemoved: true,
+				Send: []world.NamedMessage{{To: "ewe", Body: []byte("2")}}},
 		},
 		"dog":  {1: {Position: world.Position{X: 7}, Idle: world.IdlePeriod{SourceStep: 1, LastStep: 9}}},
 		"wolf": {4: {Position: world.Position{X: 50}, Send: []world.NamedMessage{{To: "ewe", Body: []byte("3")}}}},
@@ -128,13 +129,23 @@ func TestPopulationVerifierFindsEachDifference(t *testing.T) {
 		return slices.Delete(slices.Clone(records), index, index+1)
 	}
 	for expected, history := range map[string][]world.Record{
-		`agent "ewe" step 1: names "` + lambID:     without(lambID, 1),
-		lambID + `" step 4: record is missing`:     without(lambID, 4),
-		`agent "ewe" step 3: record is missing`:    edit("ewe", 2, func(record *world.Record) { record.IsRemoved = false }),
-		`agent "dog" step 4: has a record, but`:    edit("dog", 3, func(record *world.Record) { record.IsRemoved = true }),
-		`agent "dog" step 2: saved as idle`:        edit("dog", 2, func(record *world.Record) { record.IdleStepCount = 1 }),
-		`agent "wolf" step 3: computed from an in`: edit("wolf", 3, func(record *world.Record) { record.InputDigest++ }),
-		`agent "ewe" step 1: spawn[0]: move`:       edit(lambID, 1, func(record *world.Record) { record.Position.X = 12 }),
+		`agent "ewe" step 1: names "` + lambID: without(lambID, 1),
+		lambID + `" step 4: record is missing`: without(lambID, 4),
+		`agent "ewe" step 3: record is missing`: edit("ewe", 2, func(record *world.Record) {
+			record.IsRemoved = false
+		}),
+		`agent "dog" step 4: has a record, but`: edit("dog", 3, func(record *world.Record) {
+			record.IsRemoved = true
+		}),
+		`agent "dog" step 2: saved as idle`: edit("dog", 2, func(record *world.Record) {
+			record.IdleStepCount = 1
+		}),
+		`agent "wolf" step 3: computed from an in`: edit("wolf", 3, func(record *world.Record) {
+			record.InputDigest++
+		}),
+		`agent "ewe" step 1: spawn[0]: move`: edit(lambID, 1, func(record *world.Record) {
+			record.Position.X = 12
+		}),
 		lambID + `" step 1: record differs`: edit(lambID, 1, func(record *world.Record) {
 			record.Parent = []byte("dog")
 		}),

@@ -127,7 +127,8 @@ func compareSteps(saved, expected []world.Record) error {
 		case index == len(saved) || index < len(expected) && bytes.Compare(expected[index].ID, saved[index].ID) < 0:
 			return &Difference{string(expected[index].ID), expected[index].Step, "record is missing"}
 		case index == len(expected) || !bytes.Equal(expected[index].ID, saved[index].ID):
-			return &Difference{string(saved[index].ID), saved[index].Step, "has a record, but does not exist at that step"}
+			return &Difference{string(saved[index].ID), saved[index].Step,
+				"has a record, but does not exist at that step"}
 		}
 		if cause := compareRecords(&saved[index], &expected[index]); cause != "" {
 			return &Difference{string(saved[index].ID), saved[index].Step, cause}
@@ -146,7 +147,8 @@ func compareRecords(saved, expected *world.Record) string {
 	}
 	expected.Error = saved.Error
 	id := string(saved.ID)
-	savedJSON, expectedJSON := world.AppendRecordJSON(nil, id, saved, nil), world.AppendRecordJSON(nil, id, expected, nil)
+	savedJSON, expectedJSON := world.AppendRecordJSON(nil, id, saved, nil),
+		world.AppendRecordJSON(nil, id, expected, nil)
 	if !slices.Equal(savedJSON, expectedJSON) {
 		return compareValue("record", savedJSON, expectedJSON)
 	}

@@ -55,7 +55,8 @@ func (board *Scoreboard) raiseLowestClock() {
 }
 
 func (board *Scoreboard) raiseLowestSavedClock() {
-	for board.getLayer(board.lowestSavedClock).savedClockCount == 0 && board.lowestSavedClock < board.GetHighestClock() {
+	for board.getLayer(board.lowestSavedClock).savedClockCount == 0 &&
+		board.lowestSavedClock < board.GetHighestClock() {
 		board.vacateIndexes(board.GetReuseStep())
 		board.layers[0], board.layers = layer{}, board.layers[1:]
 		board.lowestSavedClock++

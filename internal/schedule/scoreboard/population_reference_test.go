@@ -160,7 +160,8 @@ func (town *livingTown) drawIdlePeriod(step world.Step, position world.Position)
 	case kind == 0:
 		period.Wake = world.WakeOnMessage
 	case kind == 1:
-		generator := remoteTown{idleReference: &idleReference{pairwiseReference: &pairwiseReference{}}, random: town.random}
+		generator := remoteTown{idleReference: &idleReference{pairwiseReference: &pairwiseReference{}},
+			random: town.random}
 		generator.config = town.config
 		period = generator.drawTravel(step, position)
 	}
@@ -177,7 +178,9 @@ func (town *livingTown) drawNames(agent *resident, step world.Step, call *reside
 	drawFollows := func(follower *resident, attributes *world.NamedAttributes) {
 		if random.IntN(town.followOdds) == 0 {
 			ids := slices.Sorted(slices.Values([]string{drawResident().id, drawResident().id}[:random.IntN(3)]))
-			attributes.Follows = slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return id == follower.id })
+			attributes.Follows = slices.DeleteFunc(slices.Compact(ids), func(id string) bool {
+				return id == follower.id
+			})
 		}
 	}
 	drawFollows(agent, &call.attributes)

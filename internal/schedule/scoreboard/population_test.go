@@ -160,7 +160,8 @@ func (run *townRun) replayLogs(config Config) {
 	for shard, log := range run.logs {
 		for _, record := range log {
 			if count := int(record.Agent) + 1 - len(states); record.Step == config.FirstStep && count > 0 {
-				config.IDs, states = append(config.IDs, make([]string, count)...), append(states, make([]world.State, count)...)
+				config.IDs, states = append(config.IDs, make([]string, count)...),
+					append(states, make([]world.State, count)...)
 			}
 			if record.Step == config.FirstStep {
 				config.IDs[record.Agent], states[record.Agent] = record.id, record.findStep(record.Step).State
@@ -197,7 +198,8 @@ func (run *townRun) listUnsavedInput(record savedRecord) []*resident {
 func (run *townRun) checkRelease(agent world.AgentIndex) {
 	record := run.latest[agent]
 	next := record.findStep(record.Step + 1)
-	require.True(run.t, next != nil && !next.isIdle && run.board.GetClock(agent) == record.Step, "%v is released", record)
+	require.True(run.t, next != nil && !next.isIdle && run.board.GetClock(agent) == record.Step, "%v is released",
+		record)
 	require.Empty(run.t, run.listUnsavedInput(record))
 	type neighbor struct {
 		id string
@@ -240,7 +242,9 @@ func (run *townRun) advance() bool {
 		}
 		run.unsaved = append(run.unsaved, last)
 	}
-	isHeld := func(last world.AgentStep) bool { return run.namesUnsavedChild(run.latest[last.Agent].resident, last.Step) }
+	isHeld := func(last world.AgentStep) bool {
+		return run.namesUnsavedChild(run.latest[last.Agent].resident, last.Step)
+	}
 	hasProgress := slices.ContainsFunc(run.unsaved, func(last world.AgentStep) bool { return !isHeld(last) }) ||
 		!board.IsSettled() || board.HasRequestedSteps()
 	for count := 1 + random.IntN(1+len(run.unsaved)/2); count > 0 && len(run.unsaved) > 0; count-- {
@@ -312,8 +316,8 @@ func TestLoadFindsEveryDependencyOnALostBirthOrStep(t *testing.T) {
 	var coverage townCoverage
 	rapid.Check(t, func(t *rapid.T) {
 		run := newTownRun(t, &coverage)
-		for range 20 {
-			if !run.advance() || !run.advance() || run.board.NeedsReload() {
+		for range 30 {
+			if !run.advance() || run.board.NeedsReload() {
 				return
 			}
 			rolledBack := run.cloneWithRollback()

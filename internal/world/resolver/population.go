@@ -31,7 +31,8 @@ func (population *population) addRecord(record *world.Record) error {
 	current, isFirst := population.members[record.Agent], record.IsBirth() || record.Step == population.firstStep
 	if record.Step != population.step || isFirst != (current == nil) ||
 		!isFirst && (current.record.GetLastStep()+1 != record.Step || !bytes.Equal(current.record.ID, record.ID)) {
-		return fmt.Errorf("step %d of agent %q is repeated, out of order or without a predecessor", record.Step, record.ID)
+		return fmt.Errorf("step %d of agent %q is repeated, out of order or without a predecessor", record.Step,
+			record.ID)
 	}
 	if isFirst {
 		current = &member{record: world.Record{Private: world.Value{Step: record.Private.Step}}}
@@ -59,7 +60,9 @@ func (population *population) finishSteps(lastStep world.Step) error {
 	for ; population.step <= lastStep; population.step++ {
 		if len(population.added) > 0 {
 			population.ordered, population.added = append(population.ordered, population.added...), nil
-			slices.SortFunc(population.ordered, func(a, b *member) int { return bytes.Compare(a.record.ID, b.record.ID) })
+			slices.SortFunc(population.ordered, func(a, b *member) int {
+				return bytes.Compare(a.record.ID, b.record.ID)
+			})
 		}
 		for _, current := range population.ordered {
 			if err := population.visitMember(current); err != nil {
