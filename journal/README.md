@@ -82,6 +82,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [run-diff](run-diff.md): comparing two runs without resolving their values.
 - [bulk-reads](bulk-reads.md): filters on the servers, parallel streams, and moving records as they are stored.
 - [verification](verification.md): the memory and speed of `verify`, idle steps, and charging a rerun to the budget.
+- [read-history-check](read-history-check.md): tying each read to the lineage that vouches for it.
 
 ## Interfaces and security
 

@@ -27,13 +27,17 @@ would make a run unreadable if its load had ended.
 
 **Cost.** None unless a shard has been opened since the id was read. The scan then needs a quorum of shard 0 again, and waits for up to 2 s.
 
-**Tests.** `TestAScanSendsNoRecordUnderTheIDFromBeforeAReopening` and `TestAScanOutlastsAReopeningThatKeptItsSteps`.
+**What that left.** If the coordinator failed before it listed the reopening, or needed over 2 s, the scan continued under the old id. Refusing the scan when the
+wait ended only moved the error: while the reopening was unlisted, a shard that had kept the selected steps and one that had saved them again gave the same answers.
+They differed only in a step that the coordinator held in memory.
 
-**Remaining.** If the coordinator fails before it lists the reopening, or needs over 2 s, the scan continues under the old id. An exact id needs the
-shard to store its first unsaved step when it reopens. `TestAScanNoticesAReopeningThatShardZeroNeverLists` is expected to fail.
-So is `TestAScanKeepsItsHistoryIDIfShardZeroListsAReopeningLate`, which shows the false rewind.
+**Final fix.** The shard knows that step itself: it is the one after its own lowest clock when it applies a reopening while sealed. It now stores that **branch
+point** in its lineage, in the batch of the reopening, so the point precedes every record that it concerns. The id is the last generation that began below the last
+step, changed by each shard's branch points in that generation. The wait, its polling and the coordinator's copy of the step are gone. A later generation cannot
+hide a point, because it stays in its own generation's entry.
 
-**Failed attempt.** Refusing the scan when the wait ends passes that test, and fails `TestAScanOutlastsAReopeningThatKeptItsSteps`. No reader can pass
-both. While the reopening is unlisted, the shards give the same answers in the two tests, which differ only in the first unsaved step that the coordinator
-holds in memory. After a failover, the new generation hides the reopening, so there is not even a wait. A fix must store that step with the reopening, and
-have the next generation inherit it. That changes the log's commands, the record store and the load, and was not attempted.
+A replica that has reached the last step has all points that matter, so any such replica may answer. One that has not is replaced by a quorum read. Only a
+command with `stores_branch_point` adds a point, or replicas that replay an older log at different times would differ. Ids of older runs are unchanged.
+
+**Tests.** `TestAScanSendsNoRecordUnderTheIDFromBeforeAReopening`, `TestAScanOutlastsAReopeningThatKeptItsSteps` and
+`TestAShardStoresWhereASealedReopeningMayHaveBranched`.

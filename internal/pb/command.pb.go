@@ -375,11 +375,10 @@ type RecordBatch struct {
 	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	// In SaveRecords, the generation whose coordinator built or rechecked the inputs.
 	// A run that has never had a generation is open for 0, as in logs of format 2.
-	// In a response of ScanRecords, that of the last rewind that the replica has applied, or 0.
-	// In a response of GetRecord, the replica's Progress.generation.
-	Generation uint64 `protobuf:"fixed64,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	// In a response of GetRecord, the replica's Progress.reopening_number.
-	ReopeningNumber uint64 `protobuf:"varint,4,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
+	// In a response, this and the next two are those of the replica's Progress while it was read.
+	Generation       uint64 `protobuf:"fixed64,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	ReopeningNumber  uint64 `protobuf:"varint,4,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
+	RewindGeneration uint64 `protobuf:"fixed64,6,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
 	// In a response of ScanRecords, the latest generation that may have saved a selected record on the shard, or 0.
 	LastWriter    uint64 `protobuf:"fixed64,5,opt,name=last_writer,json=lastWriter,proto3" json:"last_writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -440,6 +439,13 @@ func (x *RecordBatch) GetGeneration() uint64 {
 func (x *RecordBatch) GetReopeningNumber() uint64 {
 	if x != nil {
 		return x.ReopeningNumber
+	}
+	return 0
+}
+
+func (x *RecordBatch) GetRewindGeneration() uint64 {
+	if x != nil {
+		return x.RewindGeneration
 	}
 	return 0
 }
@@ -689,9 +695,11 @@ type OpenRun struct {
 	PreviousGeneration uint64                 `protobuf:"fixed64,3,opt,name=previous_generation,json=previousGeneration,proto3" json:"previous_generation,omitempty"`
 	MinSavedSteps      int64                  `protobuf:"varint,4,opt,name=min_saved_steps,json=minSavedSteps,proto3" json:"min_saved_steps,omitempty"`
 	// Replaces CreateRun.last_step if it is higher.
-	LastStep      int32 `protobuf:"varint,5,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastStep int32 `protobuf:"varint,5,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	// False in the logs of earlier releases, whose replicas must all stay without branch points.
+	StoresBranchPoint bool `protobuf:"varint,6,opt,name=stores_branch_point,json=storesBranchPoint,proto3" json:"stores_branch_point,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OpenRun) Reset() {
@@ -757,6 +765,13 @@ func (x *OpenRun) GetLastStep() int32 {
 		return x.LastStep
 	}
 	return 0
+}
+
+func (x *OpenRun) GetStoresBranchPoint() bool {
+	if x != nil {
+		return x.StoresBranchPoint
+	}
+	return false
 }
 
 // PutReopenings replaces Generation.reopenings, if generation is the current one and the list is longer.
@@ -895,7 +910,9 @@ type Generation struct {
 	// The number of this shard's last reopening in the generation, or 0.
 	ReopeningNumber uint64 `protobuf:"varint,4,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
 	// The reopenings of all shards whose steps the coordinator may have used, oldest first.
-	Reopenings    []*Reopening `protobuf:"bytes,5,rep,name=reopenings,proto3" json:"reopenings,omitempty"`
+	Reopenings []*Reopening `protobuf:"bytes,5,rep,name=reopenings,proto3" json:"reopenings,omitempty"`
+	// This shard's reopenings after a seal, without min_step. Of those with one first_unsaved_step, only the last.
+	BranchPoints  []*Reopening `protobuf:"bytes,6,rep,name=branch_points,json=branchPoints,proto3" json:"branch_points,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +982,13 @@ func (x *Generation) GetReopenings() []*Reopening {
 	return nil
 }
 
+func (x *Generation) GetBranchPoints() []*Reopening {
+	if x != nil {
+		return x.BranchPoints
+	}
+	return nil
+}
+
 // Reopening is an OpenRun that let a sealed shard continue its generation.
 type Reopening struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -973,8 +997,8 @@ type Reopening struct {
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// The lowest clock over all shards before the coordinator used a step of this reopening.
 	MinStep int32 `protobuf:"varint,3,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
-	// The step after the shard's own lowest clock while a new term had sealed it. 0 if the coordinator saw no seal, and in
-	// the reopenings of earlier releases.
+	// The step after the shard's own lowest clock while a new term had sealed it. Only record store 4 has it in
+	// Generation.reopenings.
 	FirstUnsavedStep int32 `protobuf:"varint,4,opt,name=first_unsaved_step,json=firstUnsavedStep,proto3" json:"first_unsaved_step,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1184,14 +1208,15 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12*\n" +
 	"\x06ledger\x18\x02 \x01(\v2\x12.outstep.v1.LedgerR\x06ledger\"@\n" +
 	"\vSaveRecords\x121\n" +
-	"\abatches\x18\x01 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\"\xac\x01\n" +
+	"\abatches\x18\x01 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\"\xd9\x01\n" +
 	"\vRecordBatch\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x06R\n" +
 	"generation\x12)\n" +
-	"\x10reopening_number\x18\x04 \x01(\x04R\x0freopeningNumber\x12\x1f\n" +
+	"\x10reopening_number\x18\x04 \x01(\x04R\x0freopeningNumber\x12+\n" +
+	"\x11rewind_generation\x18\x06 \x01(\x06R\x10rewindGeneration\x12\x1f\n" +
 	"\vlast_writer\x18\x05 \x01(\x06R\n" +
 	"lastWriter\"\xc8\x01\n" +
 	"\tCreateRun\x12\x17\n" +
@@ -1215,7 +1240,7 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\vfirst_agent\x18\x02 \x01(\x05R\n" +
 	"firstAgent\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\tR\x03ids\x12>\n" +
-	"\x10carried_messages\x18\x04 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\"\xd0\x01\n" +
+	"\x10carried_messages\x18\x04 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\"\x80\x02\n" +
 	"\aOpenRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x126\n" +
 	"\n" +
@@ -1223,7 +1248,8 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"generation\x12/\n" +
 	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\x12&\n" +
 	"\x0fmin_saved_steps\x18\x04 \x01(\x03R\rminSavedSteps\x12\x1b\n" +
-	"\tlast_step\x18\x05 \x01(\x05R\blastStep\"\x7f\n" +
+	"\tlast_step\x18\x05 \x01(\x05R\blastStep\x12.\n" +
+	"\x13stores_branch_point\x18\x06 \x01(\bR\x11storesBranchPoint\"\x7f\n" +
 	"\rPutReopenings\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1e\n" +
 	"\n" +
@@ -1237,7 +1263,7 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\v2\x16.outstep.v1.GenerationR\n" +
 	"generation\x12/\n" +
-	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\"\xba\x01\n" +
+	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\"\xf6\x01\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
@@ -1247,7 +1273,8 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\x10reopening_number\x18\x04 \x01(\x04R\x0freopeningNumber\x125\n" +
 	"\n" +
 	"reopenings\x18\x05 \x03(\v2\x15.outstep.v1.ReopeningR\n" +
-	"reopenings\"\x82\x01\n" +
+	"reopenings\x12:\n" +
+	"\rbranch_points\x18\x06 \x03(\v2\x15.outstep.v1.ReopeningR\fbranchPoints\"\x82\x01\n" +
 	"\tReopening\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
@@ -1315,13 +1342,14 @@ var file_outstep_v1_command_proto_depIdxs = []int32{
 	11, // 16: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
 	10, // 17: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
 	11, // 18: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
-	10, // 19: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	14, // 20: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 19: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
+	10, // 20: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	14, // 21: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }

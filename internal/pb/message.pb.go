@@ -156,10 +156,14 @@ func (x *Message) GetBody() []byte {
 
 // MessageList is ordered by key.
 type MessageList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Messages      []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Messages []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	// In a response of ShardService, those of the replica's Progress while it was read.
+	Generation       uint64 `protobuf:"fixed64,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	ReopeningNumber  uint64 `protobuf:"varint,3,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
+	RewindGeneration uint64 `protobuf:"fixed64,4,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MessageList) Reset() {
@@ -199,6 +203,27 @@ func (x *MessageList) GetMessages() []*Message {
 	return nil
 }
 
+func (x *MessageList) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *MessageList) GetReopeningNumber() uint64 {
+	if x != nil {
+		return x.ReopeningNumber
+	}
+	return 0
+}
+
+func (x *MessageList) GetRewindGeneration() uint64 {
+	if x != nil {
+		return x.RewindGeneration
+	}
+	return 0
+}
+
 var File_outstep_v1_message_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_message_proto_rawDesc = "" +
@@ -215,9 +240,14 @@ const file_outstep_v1_message_proto_rawDesc = "" +
 	"\aMessage\x12(\n" +
 	"\x03key\x18\x01 \x01(\v2\x16.outstep.v1.MailboxKeyR\x03key\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\">\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\"\xb6\x01\n" +
 	"\vMessageList\x12/\n" +
-	"\bmessages\x18\x01 \x03(\v2\x13.outstep.v1.MessageR\bmessagesB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\bmessages\x18\x01 \x03(\v2\x13.outstep.v1.MessageR\bmessages\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x06R\n" +
+	"generation\x12)\n" +
+	"\x10reopening_number\x18\x03 \x01(\x04R\x0freopeningNumber\x12+\n" +
+	"\x11rewind_generation\x18\x04 \x01(\x06R\x10rewindGenerationB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_message_proto_rawDescOnce sync.Once

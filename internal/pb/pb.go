@@ -119,15 +119,6 @@ func (generation *Generation) FindReopeningAfter(shard int, number uint64) *Reop
 	return nil
 }
 
-// Opening identifies the last OpenRun or RewindRun that a shard has applied to a run.
-// Of two states of a shard with the same Opening, one has every record of the other.
-type Opening struct{ Generation, ReopeningNumber uint64 }
-
-// GetOpening returns the zero value for a shard that lacks the run.
-func (progress *Progress) GetOpening() Opening {
-	return Opening{progress.GetGeneration(), progress.GetReopeningNumber()}
-}
-
 // SumProgress combines the progress of a run's shards.
 func SumProgress(shards []*Progress) *Progress {
 	total := &Progress{MinStep: world.MaxStep, Usage: map[string]float64{}}
@@ -145,16 +136,4 @@ func SumProgress(shards []*Progress) *Progress {
 		}
 	}
 	return total
-}
-
-// ComputeBranchID returns the generation's id, changed by each reopening that may have saved a step up to lastStep.
-func (generation *Generation) ComputeBranchID(lastStep int32) uint64 {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	id := generation.GetId()
-	for _, reopening := range generation.GetReopenings() {
-		if step := reopening.GetFirstUnsavedStep(); 0 < step && step <= lastStep {
-			id = id*oddMultiplier + (reopening.GetNumber()<<32 | uint64(reopening.GetShard()))
-		}
-	}
-	return id
 }

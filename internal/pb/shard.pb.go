@@ -493,6 +493,8 @@ type Progress struct {
 	Generation uint64 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// That generation's reopening_number.
 	ReopeningNumber uint64 `protobuf:"varint,10,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
+	// The generation of the last rewind that the shard has applied, or 0.
+	RewindGeneration uint64 `protobuf:"fixed64,17,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
 	// The shard accepts no record until the next OpenRun.
 	Sealed bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// Steps that RewindRun has deleted, except idle, reused and skipped ones. Their calls were paid for.
@@ -580,6 +582,13 @@ func (x *Progress) GetGeneration() uint64 {
 func (x *Progress) GetReopeningNumber() uint64 {
 	if x != nil {
 		return x.ReopeningNumber
+	}
+	return 0
+}
+
+func (x *Progress) GetRewindGeneration() uint64 {
+	if x != nil {
+		return x.RewindGeneration
 	}
 	return 0
 }
@@ -1970,7 +1979,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\x12!\n" +
 	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\x12\x1f\n" +
 	"\vallow_stale\x18\x06 \x01(\bR\n" +
-	"allowStale\"\xb6\x04\n" +
+	"allowStale\"\xe3\x04\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +
@@ -1981,7 +1990,8 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x06R\n" +
 	"generation\x12)\n" +
 	"\x10reopening_number\x18\n" +
-	" \x01(\x04R\x0freopeningNumber\x12\x16\n" +
+	" \x01(\x04R\x0freopeningNumber\x12+\n" +
+	"\x11rewind_generation\x18\x11 \x01(\x06R\x10rewindGeneration\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x12#\n" +
 	"\rrewound_steps\x18\a \x01(\x03R\frewoundSteps\x12-\n" +
 	"\alineage\x18\b \x01(\v2\x13.outstep.v1.LineageR\alineage\x12\x1d\n" +

@@ -47,7 +47,6 @@ func TestStepsOfAReopenedShardWaitUntilEveryShardListsTheReopening(t *testing.T)
 	}
 	require.EqualValues(t, 4, f.core.runs[runUID].schedule.GetLowestSavedClock())
 	require.EqualValues(t, 3, f.shards[0].reopenings[0].MinStep)
-	require.EqualValues(t, 5, f.shards[0].reopenings[0].FirstUnsavedStep)
 
 	f.shards[1].reopeningNumber = 0
 	f.restartShard(1, 4)

@@ -138,7 +138,7 @@ func (run *activeRun) buildOpenCommand(
 ) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_OpenRun{OpenRun: &pb.OpenRun{
 		RunUid: uint64(run.uid), Generation: generation, LastStep: run.description.GetSpec().GetSteps(),
-		PreviousGeneration: previousGeneration, MinSavedSteps: minSavedSteps,
+		PreviousGeneration: previousGeneration, MinSavedSteps: minSavedSteps, StoresBranchPoint: true,
 	}}}
 }
 

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -30,8 +29,6 @@ type reopeningState struct {
 	// confirmedNumber <= latestNumber. Every shard lists the reopening with confirmedNumber, unless that is 0.
 	confirmedNumber, latestNumber uint64
 	proposal                      OperationID
-	// firstUnsavedStep is that of the next listed reopening.
-	firstUnsavedStep int32
 	// callbacks wait until confirmedNumber reaches latestNumber.
 	callbacks []func()
 }
@@ -92,8 +89,6 @@ func (core *Core) continueReopening(run *activeRun, shard int, progress *pb.Prog
 	load, number := run.load, progress.GetReopeningNumber()
 	switch {
 	case progress.GetSealed():
-		state, step := &load.feeds[shard].reopening, progress.GetMinStep()+1
-		state.firstUnsavedStep = min(cmp.Or(state.firstUnsavedStep, step), step)
 		core.reopenShard(run, shard, 0)
 	case number > 0 && number == load.feeds[shard].reopening.latestNumber && !load.isBehindReopenings(shard, number-1):
 		core.publishReopening(run, shard, number)
@@ -106,9 +101,7 @@ func (core *Core) publishReopening(run *activeRun, shard int, number uint64) {
 	core.cancelOperation(state.proposal) // If only its response was lost, a retry would delay the steps again.
 	load.reopenings = append(slices.Clip(load.reopenings), &pb.Reopening{
 		Shard: int32(shard), Number: number, MinStep: int32(run.schedule.GetLowestSavedClock()),
-		FirstUnsavedStep: state.firstUnsavedStep,
 	})
-	state.firstUnsavedStep = 0
 	if len(load.reopenings) >= maxReopeningCount {
 		core.restartCause = fmt.Errorf("the shards of run %q were reopened %d times in one generation",
 			run.description.GetName(), len(load.reopenings))

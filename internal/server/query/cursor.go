@@ -27,7 +27,6 @@ const (
 
 var (
 	errScanEnded      = errors.New("the replica has sent every record")
-	errScanRewound    = status.Error(codes.Unavailable, "the run was rewound or saved steps again during the scan")
 	errScanSuperseded = status.Error(codes.Unavailable, "another replica answered first")
 )
 
@@ -47,8 +46,8 @@ type scanCursor struct {
 	history *scanHistory
 	// historyID, unless nil, is the id that the reader was given.
 	historyID *HistoryID
-	// sources is shared by the cursors of one scan.
-	sources recordSources
+	// served is shared by the cursors of one scan, and has an entry for each of their streams that has sent a batch.
+	served *[]servedData
 }
 
 // readRecord is a world.RecordSource.
@@ -92,20 +91,20 @@ func (cursor *scanCursor) replaceStream(ctx context.Context, cause error, failur
 // checkOpenedCursors compares the histories, and sees each replica at least as far as its stream has. An
 // inconsistency takes precedence over openErr, which it may explain.
 func checkOpenedCursors(ctx context.Context, openErr error, opened ...*scanCursor) error {
-	if status.Code(openErr) == codes.Unavailable && !errors.Is(openErr, errScanRewound) {
+	if status.Code(openErr) == codes.Unavailable && !errors.Is(openErr, errRewound) {
 		return openErr
 	}
 	for _, cursor := range opened {
-		if cursor.stream != nil {
-			cursor.sources[cursor.shard] = cursor.stream.reader
+		if stream := cursor.stream; stream != nil && stream.history != nil {
+			*cursor.served = append(*cursor.served, servedData{cursor.shard, stream.reader, stream.opening})
 		}
 	}
 	first := opened[0]
-	openings, err := first.cluster.checkReadHistory(ctx, first.run, first.selection.LastStep, first.sources)
+	lineages, err := first.cluster.checkServedData(ctx, first.run, first.selection.LastStep, *first.served)
 	if err := cmp.Or(err, openErr); err != nil || first.historyID == nil {
 		return err
 	}
-	return first.cluster.confirmOpenings(ctx, first.run, first.historyID, openings)
+	return first.cluster.confirmLineages(ctx, first.run, first.historyID, lineages)
 }
 
 func (cursor *scanCursor) buildRequest() *pb.ScanRecordsRequest {
@@ -149,7 +148,7 @@ func (cursor *scanCursor) openStream(ctx context.Context) error {
 	}
 	cursor.history = cmp.Or(cursor.history, stream.history)
 	if stream.history != nil && *stream.history != *cursor.history {
-		return errScanRewound
+		return errRewound
 	}
 	cursor.stream = stream
 	return nil
@@ -176,6 +175,7 @@ type scanStream struct {
 	batch []byte
 	// history is nil until the first batch.
 	history *scanHistory
+	opening pb.Opening
 }
 
 func startScanStream(
@@ -207,7 +207,8 @@ func (stream *scanStream) receiveBatch(ctx context.Context, timeout time.Duratio
 		if !isOpen {
 			return stream.err
 		}
-		stream.batch, stream.history = batch.GetRecords(), &scanHistory{batch.GetGeneration(), batch.GetLastWriter()}
+		stream.batch, stream.opening = batch.GetRecords(), batch.GetOpening()
+		stream.history = &scanHistory{batch.GetRewindGeneration(), batch.GetLastWriter()}
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)

@@ -3,8 +3,8 @@ package query
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -23,6 +23,9 @@ import (
 // A replica that serves records must also supply its shard's lineage, since another may lag behind the branch. For the
 // other shards any replica may, but one must: nothing else shows that an unreachable shard is on another branch. Only a
 // refusal needs the quorums.
+//
+// A rewind makes the lineages agree again by discarding records, which a replica may have served just before. So all
+// data carries the opening under which it was served, and the lineage that vouches for it must continue that opening.
 
 const maxCachedHistories = 1024
 
@@ -44,42 +47,88 @@ type historyConditions struct {
 
 // CheckHistory returns an *api.Error unless the shards hold one history up to and including lastStep.
 func (cluster *Cluster) CheckHistory(ctx context.Context, run *pb.Run, lastStep world.Step) error {
+	if cluster.GetShardCount() == 1 {
+		return nil
+	}
 	_, err := cluster.checkQuorumHistory(ctx, run, lastStep)
 	return err
 }
 
-// checkQuorumHistory is CheckHistory, and also returns the opening of each shard that it has read.
+// shardLineages has each shard's progress and lineage by index, or nil if the shard lacks the run.
+type shardLineages map[int]*pb.Progress
+
+func (lineages shardLineages) getOpenings() map[int]pb.Opening {
+	openings := map[int]pb.Opening{}
+	for shard, progress := range lineages {
+		openings[shard] = progress.GetOpening()
+	}
+	return openings
+}
+
+// checkQuorumHistory is CheckHistory, and also returns what it has read.
 func (cluster *Cluster) checkQuorumHistory(
 	ctx context.Context, run *pb.Run, lastStep world.Step,
-) (map[int]pb.Opening, error) {
-	openings := map[int]pb.Opening{}
-	if cluster.GetShardCount() == 1 {
-		return openings, nil
-	}
+) (shardLineages, error) {
 	shards, inconsistency, err := cluster.readHistory(ctx, run)
 	if inconsistency != nil && lastStep > inconsistency.CommonStep {
 		return nil, &api.Error{Code: api.CodeInvalidState, Message: inconsistency.FormatReason(run)}
 	}
-	for shard, progress := range shards {
-		openings[shard] = progress.GetOpening()
-	}
-	return openings, err
+	return maps.Collect(slices.All(shards)), err
 }
 
-// recordSources has, by shard, the replica that has served records.
-type recordSources map[int]shardReader
+// servedData describes a response that has records or messages.
+type servedData struct {
+	shard   int
+	replica shardReader
+	opening pb.Opening
+}
 
-var errSourceFailed = errors.New("the replica that served the records has not sent its lineage")
-
-// checkReadHistory is checkQuorumHistory, but needs no quorum if sources and one replica of each other shard agree.
-func (cluster *Cluster) checkReadHistory(
-	ctx context.Context, run *pb.Run, lastStep world.Step, sources recordSources,
-) (map[int]pb.Opening, error) {
-	openings, err := cluster.compareReplicas(ctx, run, sources)
-	if err == nil && openings == nil || errors.Is(err, errSourceFailed) {
-		return cluster.checkQuorumHistory(ctx, run, lastStep)
+// findSource returns the replica that was last to serve data of shard, or nil.
+func findSource(served []servedData, shard int) (source shardReader) {
+	for _, data := range served {
+		if data.shard == shard {
+			source = data.replica
+		}
 	}
-	return openings, err
+	return source
+}
+
+var (
+	errSourceFailed = errors.New("the replica that served the records has not sent its lineage")
+	errRewound      = status.Error(codes.Unavailable, "the run was rewound or saved steps again during the read")
+)
+
+// checkServedData fails unless all of served, up to lastStep, belongs to the one history that the shards hold. Every
+// read passes it before it returns data. It needs no quorum if the sources and one replica of each other shard agree.
+func (cluster *Cluster) checkServedData(
+	ctx context.Context, run *pb.Run, lastStep world.Step, served []servedData,
+) (shardLineages, error) {
+	isDiscarded := func(lineages shardLineages) bool {
+		return slices.ContainsFunc(served, func(data servedData) bool {
+			return !lineages[data.shard].ContinuesOpening(data.opening)
+		})
+	}
+	lineages, err := cluster.compareReplicas(ctx, run, served)
+	if err == nil && (lineages == nil || isDiscarded(lineages)) || errors.Is(err, errSourceFailed) {
+		lineages, err = cluster.checkQuorumHistory(ctx, run, lastStep)
+	}
+	if err == nil && isDiscarded(lineages) {
+		return nil, errRewound
+	}
+	return lineages, err
+}
+
+// checkLookup is checkServedData, but reads nothing if comparison has covered the openings of served.
+func (cluster *Cluster) checkLookup(
+	ctx context.Context, run *pb.Run, lastStep world.Step, comparison comparisonResult, served []servedData,
+) (err error) {
+	if slices.ContainsFunc(served, func(data servedData) bool {
+		checked, isChecked := comparison.openings[data.shard]
+		return !isChecked || checked != data.opening
+	}) {
+		_, err = cluster.checkServedData(ctx, run, lastStep, served)
+	}
+	return err
 }
 
 type comparisonResult struct {
@@ -97,8 +146,8 @@ func (cluster *Cluster) startCachedComparison(ctx context.Context, run *pb.Run) 
 		return result
 	}
 	go func() {
-		openings, err := cluster.compareReplicas(ctx, run, nil)
-		result <- comparisonResult{openings, err}
+		lineages, err := cluster.compareReplicas(ctx, run, nil)
+		result <- comparisonResult{lineages.getOpenings(), err}
 	}()
 	return result
 }
@@ -107,32 +156,38 @@ func (cluster *Cluster) getHistoryConditions(run *pb.Run) historyConditions {
 	return historyConditions{cluster.GetRouting(), run.GetState(), run.GetReason()}
 }
 
-// compareReplicas returns the opening of one replica of each shard. It returns nil if their lineages disagree, which
-// may only mean that a replica lags.
-func (cluster *Cluster) compareReplicas(
-	ctx context.Context, run *pb.Run, sources recordSources,
-) (map[int]pb.Opening, error) {
-	checked := checkedHistory{conditions: cluster.getHistoryConditions(run), openings: map[int]pb.Opening{}}
-	shards := map[int]*pb.Progress{}
-	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	for shard := range cluster.GetShardCount() {
-		group.Go(func() error {
-			progress, err := cluster.readStaleLineage(ctx, shard, run, sources[shard])
-			if err != nil && status.Code(err) != codes.NotFound {
-				return err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			shards[shard], checked.openings[shard] = progress, progress.GetOpening()
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil || coordinator.CheckLineageSubset(run.GetSpec(), shards) != nil {
+// compareReplicas reads one replica of each shard. It returns nil if their lineages disagree, which may only mean that
+// a replica lags.
+func (cluster *Cluster) compareReplicas(ctx context.Context, run *pb.Run, served []servedData) (shardLineages, error) {
+	conditions := cluster.getHistoryConditions(run)
+	lineages, err := cluster.collectLineages(ctx, func(ctx context.Context, shard int) (*pb.Progress, error) {
+		return cluster.readStaleLineage(ctx, shard, run, findSource(served, shard))
+	})
+	if err != nil || coordinator.CheckLineageSubset(run.GetSpec(), lineages) != nil {
 		return nil, err
 	}
-	cluster.histories.Add(world.RunUID(run.GetUid()), checked)
-	return checked.openings, nil
+	cluster.histories.Add(world.RunUID(run.GetUid()), checkedHistory{conditions, lineages.getOpenings()})
+	return lineages, nil
+}
+
+// collectLineages calls read for all shards at once.
+func (cluster *Cluster) collectLineages(
+	ctx context.Context, read func(ctx context.Context, shard int) (*pb.Progress, error),
+) (shardLineages, error) {
+	shards := make([]*pb.Progress, cluster.GetShardCount())
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range shards {
+		group.Go(func() error {
+			progress, err := read(ctx, shard)
+			if status.Code(err) == codes.NotFound {
+				return nil
+			}
+			shards[shard] = progress
+			return err
+		})
+	}
+	err := group.Wait()
+	return maps.Collect(slices.All(shards)), err
 }
 
 func (cluster *Cluster) hasLeader(shard int) bool {

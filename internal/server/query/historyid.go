@@ -2,26 +2,19 @@ package query
 
 import (
 	"context"
+	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 
-// A history id comes from the lineage of shard 0. A reopened shard saves steps before that lineage lists the reopening,
-// and may be reopened after the id was computed. So a reader confirms the id against the replicas that serve it.
-
-const (
-	// maxListingWait bounds the wait for shard 0 to list a reopening, which never happens if the run's load has ended.
-	maxListingWait      = 2 * time.Second
-	listingPollInterval = 20 * time.Millisecond
-)
+// A history id comes from the generations that shard 0 lists, and from the branch points that each shard stores when it
+// is reopened. A shard may be opened after the id was computed, so a reader confirms the id once it has been served.
 
 // ErrHistoryIDChanged implies no rollback: the step that a shard first saves after an election gets a new id too.
 var ErrHistoryIDChanged = status.Error(codes.Unavailable,
@@ -30,9 +23,10 @@ var ErrHistoryIDChanged = status.Error(codes.Unavailable,
 // HistoryID identifies the records of a run up to a step.
 type HistoryID struct {
 	// Header is the value of api.HistoryHeader.
-	Header      string
-	lastStep    world.Step
-	generations []*pb.Generation
+	Header   string
+	lastStep world.Step
+	// openings are those of the lineages from which Header was computed.
+	openings map[int]pb.Opening
 }
 
 // GetHistoryID returns a value that changes if the selected records may have changed, so that a client can resume a
@@ -40,78 +34,75 @@ type HistoryID struct {
 // Each branch begins with a generation or a reopening, and one that began at or above the last step has saved no
 // selected record.
 func (cluster *Cluster) GetHistoryID(ctx context.Context, run *pb.Run, selection api.Selection) (*HistoryID, error) {
-	progress, err := cluster.GetShardLineage(ctx, 0, world.RunUID(run.GetUid()))
+	return cluster.completeHistoryID(ctx, run, selection.LastStep, nil)
+}
+
+// completeHistoryID reads shard 0 with a quorum, and each other shard unless known has its final branch points.
+// Those of a replica that has reached lastStep are final, since any later one is above that step.
+func (cluster *Cluster) completeHistoryID(
+	ctx context.Context, run *pb.Run, lastStep world.Step, known shardLineages,
+) (*HistoryID, error) {
+	lineages, err := cluster.collectLineages(ctx, func(ctx context.Context, shard int) (*pb.Progress, error) {
+		progress, err := known[shard], error(nil)
+		if shard > 0 && progress == nil {
+			progress, err = cluster.readStaleLineage(ctx, shard, run, nil)
+		}
+		if shard == 0 || err == nil && world.Step(progress.GetMinStep()) < lastStep && cluster.hasLeader(shard) {
+			return cluster.GetShardLineage(ctx, shard, world.RunUID(run.GetUid()))
+		}
+		return progress, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	id := &HistoryID{lastStep: selection.LastStep, generations: progress.GetLineage().GetGenerations()}
-	var lastWriter uint64
-	for _, generation := range id.generations {
-		if id.mayHaveSavedSteps(generation) {
-			lastWriter = generation.ComputeBranchID(int32(id.lastStep))
-		}
+	if lineages[0] == nil {
+		return nil, status.Errorf(codes.NotFound, "shard 0 has no records of run %q", run.GetName())
 	}
-	isWriterDropped := lastWriter == 0 && progress.GetLineage().GetTruncated()
-	id.Header = api.FormatHistoryID(run.GetRewindGeneration(), lastWriter, isWriterDropped)
-	return id, nil
+	lastWriter := lineages.computeLastWriter(int32(lastStep))
+	isWriterDropped := lastWriter == 0 && lineages[0].GetLineage().GetTruncated()
+	header := api.FormatHistoryID(run.GetRewindGeneration(), lastWriter, isWriterDropped)
+	return &HistoryID{header, lastStep, lineages.getOpenings()}, nil
 }
 
-func (id *HistoryID) mayHaveSavedSteps(generation *pb.Generation) bool {
-	return world.Step(generation.GetMinStep()) < id.lastStep
-}
-
-// compareOpenings reports which kinds of opening id does not reflect. It ignores a reopening that cannot change id.
-func (id *HistoryID) compareOpenings(openings map[int]pb.Opening) (lacksGeneration, lacksReopening bool) {
-	for shard, opening := range openings {
-		hasID := func(generation *pb.Generation) bool { return generation.GetId() == opening.Generation }
-		switch index := slices.IndexFunc(id.generations, hasID); {
-		case index < 0:
-			lacksGeneration = lacksGeneration || opening.Generation != 0
-		case index == len(id.generations)-1 && opening.ReopeningNumber > 0: // Only the last generation's list grows.
-			last := id.generations[index]
-			isListed := last.FindReopeningAfter(shard, opening.ReopeningNumber-1) != nil
-			lacksReopening = lacksReopening || !isListed && id.mayHaveSavedSteps(last)
+// computeLastWriter identifies the branch of the last generation that began below lastStep, or returns 0.
+func (lineages shardLineages) computeLastWriter(lastStep int32) uint64 {
+	for _, generation := range slices.Backward(lineages[0].GetLineage().GetGenerations()) {
+		if generation.GetMinStep() >= lastStep {
+			continue
 		}
+		id := generation.ComputeBranchID(lastStep)
+		for shard := 1; shard < len(lineages); shard++ {
+			id = pb.AddBranchPoints(id, lineages[shard].FindGeneration(generation.GetId()).GetBranchPoints(), lastStep)
+		}
+		return id
 	}
-	return lacksGeneration, lacksReopening
+	return 0
 }
 
 // ConfirmHistoryID returns an Unavailable error if the records that were read since GetHistoryID may have another id.
 func (cluster *Cluster) ConfirmHistoryID(ctx context.Context, run *pb.Run, id *HistoryID) error {
-	openings, err := cluster.checkReadHistory(ctx, run, id.lastStep, nil)
+	lineages, err := cluster.checkServedData(ctx, run, id.lastStep, nil)
 	if err != nil {
 		return err
 	}
-	return cluster.compareLatestHistoryID(ctx, run, id, openings)
+	return cluster.compareLatestHistoryID(ctx, run, id, lineages)
 }
 
-// confirmOpenings is ConfirmHistoryID for records that were served under openings. It needs a quorum of shard 0 only
+// confirmLineages is ConfirmHistoryID for records that lineages have vouched for. It needs a quorum of shard 0 only
 // if a shard has been opened since id.
-func (cluster *Cluster) confirmOpenings(
-	ctx context.Context, run *pb.Run, id *HistoryID, openings map[int]pb.Opening,
-) error {
-	if lacksGeneration, lacksReopening := id.compareOpenings(openings); !lacksGeneration && !lacksReopening {
+func (cluster *Cluster) confirmLineages(ctx context.Context, run *pb.Run, id *HistoryID, lineages shardLineages) error {
+	if maps.Equal(lineages.getOpenings(), id.openings) {
 		return nil
 	}
-	return cluster.compareLatestHistoryID(ctx, run, id, openings)
+	return cluster.compareLatestHistoryID(ctx, run, id, lineages)
 }
 
-// compareLatestHistoryID waits until shard 0 lists the reopenings among openings, unless the id changes first.
 func (cluster *Cluster) compareLatestHistoryID(
-	ctx context.Context, run *pb.Run, id *HistoryID, openings map[int]pb.Opening,
+	ctx context.Context, run *pb.Run, id *HistoryID, lineages shardLineages,
 ) error {
-	for deadline := time.Now().Add(maxListingWait); ctx.Err() == nil; contexts.Sleep(ctx, listingPollInterval) {
-		latest, err := cluster.GetHistoryID(ctx, run, api.Selection{LastStep: id.lastStep})
-		if err != nil {
-			return err
-		}
-		if !api.IsSameHistory(id.Header, latest.Header) {
-			return ErrHistoryIDChanged
-		}
-		_, lacksReopening := latest.compareOpenings(openings)
-		if !lacksReopening || !run.IsActive() || time.Now().After(deadline) {
-			return nil
-		}
+	latest, err := cluster.completeHistoryID(ctx, run, id.lastStep, lineages)
+	if err == nil && !api.IsSameHistory(id.Header, latest.Header) {
+		return ErrHistoryIDChanged
 	}
-	return context.Cause(ctx)
+	return err
 }

@@ -2,7 +2,6 @@ package query
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,12 +25,4 @@ func TestAReadOmitsNoMessageWhileTheOtherReplicasAreSilent(t *testing.T) {
 		isIncomplete = err == nil && len(list.GetMessages()) < 2*fakeshards.ShardCount
 	})
 	require.False(knownbug.ExpectFailure(t), isIncomplete)
-}
-
-func TestAScanNoticesAReopeningThatShardZeroNeverLists(t *testing.T) {
-	var err error
-	runInVirtualTime(t, func(t *testing.T, f *fixture) {
-		_, err = f.scanReopenedShard(t, time.Hour, testClock)
-	})
-	require.ErrorIs(knownbug.ExpectFailure(t), err, ErrHistoryIDChanged)
 }

@@ -19,37 +19,51 @@ const (
 	maxCursorsPerRead = 1024
 )
 
-// MergeMessages is ShardService.ReadMessages over all shards, and sets each sender's id.
+// MergeMessages is ShardService.ReadMessages over all shards, and sets each sender's id. The request's generation ties
+// it to one history.
 func (cluster *Cluster) MergeMessages(ctx context.Context, request *pb.ReadMessagesRequest) (*pb.MessageList, error) {
+	list, _, err := cluster.mergeServedMessages(ctx, request)
+	return list, err
+}
+
+func (cluster *Cluster) mergeServedMessages(
+	ctx context.Context, request *pb.ReadMessagesRequest,
+) (_ *pb.MessageList, served []servedData, _ error) {
 	run := &pb.Run{Uid: request.GetRun().GetRunUid(), RewindGeneration: request.GetRun().GetRewindGeneration()}
 	ids, err := cluster.GetAgentIDs(ctx, world.RunUID(run.GetUid()))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := cluster.messageReads.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer cluster.messageReads.Release(1)
+	type servedList struct {
+		*pb.MessageList
+		source shardReader
+	}
 	var merged []*pb.Message
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range min(cluster.GetShardCount(), len(ids)) {
-		read := func(ctx context.Context, reader shardReader) (*pb.MessageList, error) {
-			return cluster.readComparedMessages(ctx, reader, &pb.ReadMessagesRequest{
+		read := func(ctx context.Context, reader shardReader) (servedList, error) {
+			list, err := cluster.readComparedMessages(ctx, reader, &pb.ReadMessagesRequest{
 				Run: newRecordSource(shard, run), Generation: request.GetGeneration(),
 				Cursors: request.GetCursors(), LastStep: request.GetLastStep(),
 			})
+			return servedList{list, reader}, err
 		}
 		group.Go(func() error {
 			list, err := readShard(ctx, cluster, shard, 0, read)
 			mutex.Lock()
 			defer mutex.Unlock()
 			merged = append(merged, list.GetMessages()...)
+			served = append(served, servedData{shard, list.source, list.GetOpening()})
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	slices.SortFunc(merged, compareMessageKeys)
 	merged = slices.Clone(merged[:min(len(merged), pb.MessagePageSize)])
@@ -58,15 +72,30 @@ func (cluster *Cluster) MergeMessages(ctx context.Context, request *pb.ReadMessa
 			message.From = ids[message.GetKey().GetSender()]
 		}
 	}
-	return &pb.MessageList{Messages: merged}, nil
+	return &pb.MessageList{Messages: merged}, served, nil
 }
 
 // ReadMessages returns the first page of the messages from each of cursors on that were sent by lastStep.
 func (cluster *Cluster) ReadMessages(
 	ctx context.Context, run *pb.Run, lastStep world.Step, cursors ...*pb.MailboxKey,
 ) (*pb.MessageList, error) {
+	return cluster.readMessagesAfter(ctx, run, nil, lastStep, cursors...)
+}
+
+// readMessagesAfter is ReadMessages, but also fails unless the messages and earlier belong to one history.
+func (cluster *Cluster) readMessagesAfter(
+	ctx context.Context, run *pb.Run, earlier []servedData, lastStep world.Step, cursors ...*pb.MailboxKey,
+) (*pb.MessageList, error) {
+	checkedOpenings := cluster.startCachedComparison(ctx, run)
 	request := &pb.ReadMessagesRequest{Run: newRecordSource(0, run), Cursors: cursors, LastStep: int32(lastStep)}
-	return cluster.MergeMessages(ctx, request)
+	list, served, err := cluster.mergeServedMessages(ctx, request)
+	if err == nil {
+		err = cluster.checkLookup(ctx, run, lastStep, <-checkedOpenings, slices.Concat(earlier, served))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return list, nil
 }
 
 // ReadInbox returns the messages that a call for key receives. The agent must have saved the step before, and
@@ -76,12 +105,12 @@ func (cluster *Cluster) ReadInbox(ctx context.Context, run *pb.Run, key world.Ag
 	if lookahead == 0 || key.Step <= world.Step(run.GetSpec().GetFirstStep()) {
 		return nil, nil
 	}
-	previous, err := cluster.GetRecord(ctx, run, world.AgentStep{Agent: key.Agent, Step: key.Step - 1}, 0)
+	previous, served, err := cluster.getServedRecord(ctx, run, world.AgentStep{Agent: key.Agent, Step: key.Step - 1}, 0)
 	if err != nil {
 		return nil, err
 	}
 	cursor := previous.GetInboxCursor(world.Step(run.GetSpec().GetFirstStep()), lookahead)
-	list, err := cluster.ReadMessages(ctx, run, key.Step-lookahead, pb.NewMailboxKey(key.Agent, cursor))
+	list, err := cluster.readMessagesAfter(ctx, run, served, key.Step-lookahead, pb.NewMailboxKey(key.Agent, cursor))
 	inbox, _ := list.SplitInbox()
 	return inbox, err
 }

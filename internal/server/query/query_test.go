@@ -106,7 +106,7 @@ func TestAScanDoesNotContinueOnAReplicaWithAnotherHistory(t *testing.T) {
 		f.local.Intercept = failEvery(3, refuseMessage)
 		f.leader.RewindGeneration, f.follower.RewindGeneration = 1, 1
 		_, err := scanInOrder(t, f.Cluster, f.run, testClock)
-		require.ErrorIs(t, err, errScanRewound)
+		require.ErrorIs(t, err, errRewound)
 	})
 }
 

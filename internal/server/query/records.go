@@ -17,20 +17,27 @@ import (
 func (cluster *Cluster) GetRecord(
 	ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration,
 ) (*world.Record, error) {
-	record, err := cluster.readRecord(ctx, run, key, wait, smallRecordBytes)
+	record, _, err := cluster.getServedRecord(ctx, run, key, wait)
+	return record, err
+}
+
+func (cluster *Cluster) getServedRecord(
+	ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration,
+) (*world.Record, []servedData, error) {
+	record, served, err := cluster.readRecord(ctx, run, key, wait, smallRecordBytes)
 	if status.Code(err) != codes.OutOfRange {
-		return record, err
+		return record, served, err
 	}
 	maxBytes := run.GetSpec().GetRules().GetMaxRecordValueBytes()
 	if err := reserveMemory(ctx, 2*maxBytes); err != nil { // The caller makes a copy.
-		return nil, err
+		return nil, nil, err
 	}
 	return cluster.readRecord(ctx, run, key, 0, 0)
 }
 
 func (cluster *Cluster) readRecord(
 	ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration, maxBytes int32,
-) (*world.Record, error) {
+) (*world.Record, []servedData, error) {
 	checkedOpenings := cluster.startCachedComparison(ctx, run)
 	shard := key.Agent.GetShard(cluster.GetShardCount())
 	type servedBatch struct {
@@ -48,23 +55,19 @@ func (cluster *Cluster) readRecord(
 		return status.Code(err) == codes.FailedPrecondition
 	})
 	if status.Code(err) == codes.NotFound {
-		return nil, cmp.Or(cluster.CheckHistory(ctx, run, key.Step), err)
+		return nil, nil, cmp.Or(cluster.CheckHistory(ctx, run, key.Step), err)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	opening := pb.Opening{Generation: batch.GetGeneration(), ReopeningNumber: batch.GetReopeningNumber()}
-	comparison := <-checkedOpenings
+	comparison, served := <-checkedOpenings, []servedData{{shard, batch.source, batch.GetOpening()}}
 	if wait == 0 && status.Code(comparison.err) == codes.Unavailable { // A second attempt would double the timeout.
-		return nil, comparison.err
+		return nil, nil, comparison.err
 	}
-	checked, isChecked := comparison.openings[shard]
-	if !isChecked || checked != opening {
-		if _, err := cluster.checkReadHistory(ctx, run, key.Step, recordSources{shard: batch.source}); err != nil {
-			return nil, err
-		}
+	if err := cluster.checkLookup(ctx, run, key.Step, comparison, served); err != nil {
+		return nil, nil, err
 	}
 	record := &world.Record{}
 	_, err = world.DecodeRecord(batch.GetRecords(), record)
-	return record, err
+	return record, served, err
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,36 +30,48 @@ func TestTheHistoryIDChangesIfAReopenedShardSavesASelectedStepAgain(t *testing.T
 	})
 }
 
-// reopenedNode has reopened shard 1, which the shards list from listingTime on.
+// reopenedNode reopens shard 1 once isReopened is set. No shard ever lists that reopening.
 type reopenedNode struct {
 	*fakeshards.Node
-	listingTime      time.Time
+	isReopened       atomic.Bool
 	firstUnsavedStep int32
+	// laterGeneration, unless nil, follows the reopening.
+	laterGeneration *pb.Generation
+	// isLagging makes a read without a quorum precede the reopening.
+	isLagging bool
 }
 
-func (node reopenedNode) GetProgress(_ context.Context, request *pb.GetProgressRequest) (*pb.Progress, error) {
-	generation := &pb.Generation{Id: 1}
-	if request.GetRun().GetShard() == 1 {
-		generation.ReopeningNumber = 1
+func (node *reopenedNode) GetProgress(_ context.Context, request *pb.GetProgressRequest) (*pb.Progress, error) {
+	generations, clock := []*pb.Generation{{Id: 1}}, int32(testClock)
+	if node.isLagging && request.GetAllowStale() {
+		clock--
+	} else if request.GetRun().GetShard() == 1 && node.isReopened.Load() {
+		generations[0].ReopeningNumber = 1
+		generations[0].BranchPoints = []*pb.Reopening{{Shard: 1, Number: 1, FirstUnsavedStep: node.firstUnsavedStep}}
 	}
-	if !time.Now().Before(node.listingTime) {
-		generation.Reopenings = []*pb.Reopening{{Shard: 1, Number: 1, FirstUnsavedStep: node.firstUnsavedStep}}
+	if node.laterGeneration != nil {
+		generations = append(generations, node.laterGeneration)
 	}
+	last := generations[len(generations)-1]
 	return &pb.Progress{
-		MinStep: testClock, Generation: 1, ReopeningNumber: generation.GetReopeningNumber(),
-		Lineage: &pb.Lineage{Generations: []*pb.Generation{generation}},
+		MinStep: clock, Generation: last.GetId(), ReopeningNumber: last.GetReopeningNumber(),
+		Lineage: &pb.Lineage{Generations: generations},
 	}, nil
 }
 
-// scanReopenedShard scans up to testClock, and requires that any error precedes the first record.
-func (f *fixture) scanReopenedShard(
-	t *testing.T, listingDelay time.Duration, firstUnsavedStep int32,
-) (*HistoryID, error) {
-	f.readers.Store(uint64(1), reopenedNode{&f.local, time.Now().Add(listingDelay), firstUnsavedStep})
-	f.run.State = pb.RunState_RUN_STATE_RUNNING
+func (f *fixture) installReopenedNode(firstUnsavedStep int32) *reopenedNode {
+	node := &reopenedNode{Node: &f.local, firstUnsavedStep: firstUnsavedStep}
+	f.readers.Store(uint64(1), node)
+	return node
+}
+
+// scanAcrossReopening reopens the shard between the history id and a scan up to testClock. It requires that any error
+// precedes the first record.
+func (f *fixture) scanAcrossReopening(t *testing.T, node *reopenedNode) (*HistoryID, error) {
 	request := &api.ScanRequest{Selection: api.Selection{LastStep: testClock}}
 	id, err := f.GetHistoryID(t.Context(), f.run, request.Selection)
 	require.NoError(t, err)
+	node.isReopened.Store(true)
 	hasRecords := false
 	err = f.ScanHistory(t.Context(), f.run, request, id, func(*world.Record, []byte) error {
 		hasRecords = true
@@ -70,28 +83,34 @@ func (f *fixture) scanReopenedShard(
 
 func TestAScanSendsNoRecordUnderTheIDFromBeforeAReopening(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
-		outdatedID, err := f.scanReopenedShard(t, time.Second, testClock)
+		node, startTime := f.installReopenedNode(testClock), time.Now()
+		outdatedID, err := f.scanAcrossReopening(t, node)
 		require.ErrorIs(t, err, ErrHistoryIDChanged)
 		require.ErrorIs(t, f.ConfirmHistoryID(t.Context(), f.run, outdatedID), ErrHistoryIDChanged)
 
-		startTime := time.Now()
-		id, err := f.scanReopenedShard(t, 0, testClock)
+		id, err := f.scanAcrossReopening(t, node)
 		require.NoError(t, err)
 		require.NoError(t, f.ConfirmHistoryID(t.Context(), f.run, id))
 		require.NotEqual(t, outdatedID.Header, id.Header)
-		require.Zero(t, time.Since(startTime), "a listed reopening delays nothing")
+		require.Zero(t, time.Since(startTime), "a reopening delays nothing")
+
+		node.isLagging = true
+		laggingID, err := f.scanAcrossReopening(t, node)
+		require.NoError(t, err)
+		require.Equal(t, id.Header, laggingID.Header, "a lagging replica must not look like a rewind")
+
+		node.isLagging, node.laterGeneration = false, &pb.Generation{Id: 2, MinStep: testClock}
+		laterID, err := f.scanAcrossReopening(t, node)
+		require.NoError(t, err)
+		require.Equal(t, id.Header, laterID.Header, "a failover must not hide the reopening")
 	})
 }
 
 func TestAScanOutlastsAReopeningThatKeptItsSteps(t *testing.T) {
-	for listingDelay, expectedDuration := range map[time.Duration]time.Duration{
-		time.Second: time.Second, time.Hour: maxListingWait + listingPollInterval,
-	} {
-		runInVirtualTime(t, func(t *testing.T, f *fixture) {
-			startTime := time.Now()
-			_, err := f.scanReopenedShard(t, listingDelay, testClock+1)
-			require.NoError(t, err)
-			require.Equal(t, expectedDuration, time.Since(startTime))
-		})
-	}
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		startTime := time.Now()
+		_, err := f.scanAcrossReopening(t, f.installReopenedNode(testClock+1))
+		require.NoError(t, err)
+		require.Zero(t, time.Since(startTime))
+	})
 }

@@ -33,7 +33,7 @@ func TestScanFailsIfEveryShardChangesItsHistoryMeanwhile(t *testing.T) {
 		_, scanError = scanInOrder(t, f.Cluster, f.run, testClock)
 		require.NotZero(t, f.state.Generations[0].Load(), "the scan ended before the rollback")
 	})
-	require.ErrorIs(t, scanError, errScanRewound)
+	require.ErrorIs(t, scanError, errRewound)
 }
 
 func TestARefusedRecordStaysRefusedWhileTheOtherBranchIsDown(t *testing.T) {

@@ -76,11 +76,11 @@ func (cluster *Cluster) scanShards(
 	ctx context.Context, run *pb.Run, request *api.ScanRequest, id *HistoryID, asStored bool, visit world.RecordVisitor,
 ) error {
 	var cursors []*scanCursor
-	sources := recordSources{}
+	served := new([]servedData)
 	for _, shard := range cluster.listScannedShards(run, request.Shards) {
 		cursors = append(cursors, &scanCursor{
 			cluster: cluster, shard: shard, run: run, selection: request.Selection,
-			asStored: asStored, maxBatchBytes: world.MaxBatchBytes, historyID: id, sources: sources,
+			asStored: asStored, maxBatchBytes: world.MaxBatchBytes, historyID: id, served: served,
 		})
 	}
 	next, err := mergeShards(ctx, cursors, world.AgentStep{Agent: request.ResumeAgent, Step: request.ResumeStep}, visit)

@@ -16,7 +16,14 @@ func (server *server) ReadMessages(
 			return err
 		}
 		defer server.valueReads.Release(1)
-		messages, err = local.ReadMessages(request)
+		opening, err := readUnderOpening(local, request.GetRun(), func() (err error) {
+			messages, err = local.ReadMessages(request)
+			return err
+		})
+		if err == nil {
+			messages.Generation, messages.ReopeningNumber = opening.Generation, opening.ReopeningNumber
+			messages.RewindGeneration = opening.RewindGeneration
+		}
 		return err
 	})
 	return messages, err

@@ -161,12 +161,12 @@ func (server *server) GetRecord(ctx context.Context, request *pb.GetRecordReques
 			return err
 		}
 		defer server.recordReads.Release(1)
-		response.Records, err = local.GetRecord(getUID(run), step)
-		if err != nil {
+		opening, err := readUnderOpening(local, run, func() (err error) {
+			response.Records, err = local.GetRecord(getUID(run), step)
 			return err
-		}
-		progress, err := local.GetProgress(getUID(run))
-		response.Generation, response.ReopeningNumber = progress.GetGeneration(), progress.GetReopeningNumber()
+		})
+		response.Generation, response.ReopeningNumber = opening.Generation, opening.ReopeningNumber
+		response.RewindGeneration = opening.RewindGeneration
 		return err
 	})
 	if size, limit := len(response.GetRecords()), int(request.GetMaxBytes()); err == nil && limit > 0 && size > limit {

@@ -112,6 +112,15 @@ func (update *update) putReopenings(command *pb.PutReopenings) error {
 	})
 }
 
+// addBranchPoint records that a rollback may have preceded the reopening, so that the steps above the shard's lowest
+// clock may be saved a second time.
+func (run *run) addBranchPoint(last *pb.Generation) {
+	step := int32(run.pending.table.lowest) + 1
+	isReplaced := func(point *pb.Reopening) bool { return point.GetFirstUnsavedStep() == step }
+	last.BranchPoints = append(slices.DeleteFunc(last.GetBranchPoints(), isReplaced),
+		&pb.Reopening{Shard: int32(run.shard), Number: last.GetReopeningNumber(), FirstUnsavedStep: step})
+}
+
 func (update *update) openRun(command *pb.OpenRun) error {
 	generation := command.GetGeneration()
 	isReopening := generation.GetId() == command.GetPreviousGeneration()
@@ -123,6 +132,9 @@ func (update *update) openRun(command *pb.OpenRun) error {
 			run.pending.lineage = editLastGeneration(run.pending.lineage, func(last *pb.Generation) {
 				last.ReopeningNumber = generation.GetReopeningNumber()
 				extendReopenings(last, generation.GetReopenings())
+				if command.GetStoresBranchPoint() && run.pending.isSealed(update.term) {
+					run.addBranchPoint(last)
+				}
 			})
 		} else {
 			run.pending.lineage = appendGeneration(run.pending.lineage, generation)

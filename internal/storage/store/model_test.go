@@ -51,7 +51,7 @@ func (run *modelRun) getProgress() *pb.Progress {
 	progress := &pb.Progress{
 		MinStep: int32(run.last), MaxStep: int32(run.first), Usage: map[string]float64{},
 		Generation: run.getGeneration(), Sealed: run.isSealed,
-		RewoundSteps: int64(len(run.rewound)),
+		RewoundSteps: int64(len(run.rewound)), RewindGeneration: run.rewindGeneration,
 	}
 	for index, agent := range run.agents {
 		clock := int32(run.getClock(agent))
@@ -270,7 +270,7 @@ func (test *modelTest) compareStoredRecords(t *rapid.T, uid world.RunUID, run *m
 	}
 	request := ScanRequest{FirstStep: run.first, LastStep: run.last, AsStored: true, AllowUnsaved: true}
 	require.NoError(t, test.store.Scan(uid, request, func(batch *pb.RecordBatch) error {
-		require.Equal(t, run.rewindGeneration, batch.GetGeneration())
+		require.Equal(t, run.rewindGeneration, batch.GetRewindGeneration())
 		actual = append(actual, batch.GetRecords()...)
 		return nil
 	}))

@@ -158,7 +158,8 @@ func (run *run) buildProgress(appliedTerm uint64) *pb.Progress {
 		SavedSteps: progress.GetSavedSteps(), RewoundSteps: run.rewoundSteps, Usage: progress.GetUsage(),
 		Generation: run.published.getGeneration(), Sealed: run.published.isSealed(appliedTerm),
 		ReusedSteps: progress.GetReusedSteps(), ReopeningNumber: run.published.getLast().GetReopeningNumber(),
-		SkippedSteps: progress.GetSkippedSteps(),
+		RewindGeneration: run.rewindGeneration,
+		SkippedSteps:     progress.GetSkippedSteps(),
 	}
 }
 

@@ -44,8 +44,8 @@ type scan struct {
 	knownClocks []byte
 }
 
-// Scan passes the selected records to send. Each batch carries the generation of the last rewind, which identifies
-// the history. With AsStored the first batch is empty, so that a scan without records also identifies it.
+// Scan passes the selected records to send. Each batch carries the opening at the scan's start, which identifies the
+// history. With AsStored the first batch is empty, so that a scan without records also identifies it.
 func (store *Store) Scan(uid world.RunUID, request ScanRequest, send func(*pb.RecordBatch) error) error {
 	useRun := store.useRun
 	if request.AllowUnsaved {
@@ -57,12 +57,15 @@ func (store *Store) Scan(uid world.RunUID, request ScanRequest, send func(*pb.Re
 			return err
 		}
 		var lastWriter uint64
+		var opened *pb.Generation
 		sendBatch := func(records []byte) error {
 			return send(&pb.RecordBatch{
-				RunUid: uint64(uid), Records: records, Generation: run.rewindGeneration, LastWriter: lastWriter,
+				RunUid: uint64(uid), Records: records, LastWriter: lastWriter, RewindGeneration: run.rewindGeneration,
+				Generation: opened.GetId(), ReopeningNumber: opened.GetReopeningNumber(),
 			})
 		}
 		err := store.callLocked(func() error {
+			opened = run.published.getLast()
 			for _, generation := range run.published.lineage.GetGenerations() {
 				if generation.GetHasRecords() && world.Step(generation.GetMinStep()) < request.LastStep {
 					lastWriter = generation.ComputeBranchID(int32(request.LastStep))
