@@ -33,6 +33,7 @@ linters:
             - {pkg: outstep/internal/forkjoin, desc: *pure}
             - {pkg: outstep/internal/logbuffer, desc: *pure}
             - {pkg: outstep/internal/rpc, desc: *pure}
+            - {pkg: outstep/internal/watchedfile, desc: *pure}
         world:
           list-mode: lax
           files: ["**/internal/world/**", "**/internal/pb/**", "!$test"]
@@ -77,6 +78,7 @@ linters:
             - "**/internal/filelimit/**"
             - "**/internal/forkjoin/**"
             - "**/internal/logbuffer/**"
+            - "**/internal/watchedfile/**"
             - "!$test"
           deny: *other-layers
         rpc:
