@@ -45,3 +45,5 @@ truncating server and the run rightly pauses. It passes once the mock counts the
 `TestReplyToAMildlyTruncatedPromptIsNotSaved` shows what remains, and `TestPromptThatHasExactlyAContextSizeIsNotRepeated` shows
 the cost. Both are expected to fail.
 So is `TestCompletion_RefusesAMildTruncationAfterTheContextIsLowered`.
+
+[Probes that measure the context](cut-prompts.md) have since replaced the test for usual sizes, and these tests with it.

@@ -51,7 +51,9 @@ func TestPromptsFullOfNumbersAreNotTakenForTruncated(t *testing.T) {
 	const numberCount = 400
 	c := startCluster(t)
 	// Each number and each space is one token, so prompts of different lengths have equal token counts.
-	model := startModel(t, func(*modelCall) any { return buildSilentCompletion(buildTokenUsage(2*numberCount+100, 5)) })
+	model := startModel(t, func(call *modelCall) any {
+		return buildSilentCompletion(buildTokenUsage(2*len(strings.Fields(call.getPrompt()))+98, 5))
+	})
 	agents := buildAgents(40, nil)
 	for index, agent := range agents {
 		longCount := 100 + 3*index

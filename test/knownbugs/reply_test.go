@@ -4,12 +4,9 @@ package knownbugs
 
 import (
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestReplyToAMildlyTruncatedPromptIsNotSaved(t *testing.T) {
@@ -25,7 +22,7 @@ func TestReplyToAMildlyTruncatedPromptIsNotSaved(t *testing.T) {
 			prompt := strings.Repeat("northern lighthouse ", 850)
 			settings := model.buildOpenAISettings(object{"prompt": prompt, "revision": testCase.revision})
 			status := c.runUntilStop("town", buildScenario(buildAgents(1, nil), 1, settings))
-			require.Zero(knownbug.ExpectFailure(t), status.SavedSteps, "saved replies to truncated prompts")
+			require.Zero(t, status.SavedSteps, "saved replies to truncated prompts")
 		})
 	}
 }
@@ -43,13 +40,10 @@ func TestValueOfAnOrdinaryHeaderNamedTokenIsNotRedacted(t *testing.T) {
 
 func TestPromptThatHasExactlyAContextSizeIsNotRepeated(t *testing.T) {
 	c := startCluster(t)
-	var firstWordCount atomic.Int64
 	model := startModel(t, func(call *modelCall) any {
-		wordCount := int64(len(strings.Fields(call.getPrompt())))
-		firstWordCount.CompareAndSwap(0, wordCount)
-		return buildSilentCompletion(buildTokenUsage(2048+int(wordCount-firstWordCount.Load()), 5))
+		return buildSilentCompletion(buildTokenUsage(548+len(strings.Fields(call.getPrompt())), 5))
 	})
 	settings := model.buildOpenAISettings(object{"prompt": strings.Repeat("lighthouse ", 1500)})
-	c.completeRun("town", buildScenario(buildAgents(1, nil), 1, settings))
-	require.EqualValues(knownbug.ExpectFailure(t), 1, model.callCount.Load())
+	c.completeRun("town", buildScenario(buildAgents(1, nil), 5, settings))
+	require.EqualValues(t, 5+1, model.callCount.Load(), "the steps, and one probe")
 }

@@ -100,10 +100,12 @@ func (rerun *Caller) CallModel(
 		urlIndex := &rerun.urlIndexes[int(agent)%len(rerun.urlIndexes)]
 		attempt.URLIndex = int(urlIndex.Load())
 		result, err := rerun.makeAttempt(ctx, attempt)
-		if err != nil {
+		failure, isModelError := errors.AsType[*model.Error](err)
+		if isModelError && failure.IsTruncationProbe {
+			intervals.Reset()
+		} else if err != nil {
 			urlIndex.CompareAndSwap(int32(attempt.URLIndex), int32(attempt.URLIndex+1))
 		}
-		failure, isModelError := errors.AsType[*model.Error](err)
 		if isModelError && !rerun.continuesChain(failure) {
 			unchainedCount++
 		}
@@ -136,7 +138,8 @@ func (rerun *Caller) CallModel(
 
 func (rerun *Caller) continuesChain(failure *model.Error) bool {
 	isOpenAI := !rerun.hasFreeResponses
-	return isOpenAI && failure.Outcome == pb.Outcome_OUTCOME_INVALID && failure.Status == http.StatusOK
+	return isOpenAI && failure.Outcome == pb.Outcome_OUTCOME_INVALID &&
+		(failure.Status == http.StatusOK || failure.IsTruncationProbe)
 }
 
 func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (model.Result, error) {

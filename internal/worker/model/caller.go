@@ -128,7 +128,8 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, target := range endpoints {
+		for index, target := range endpoints {
+			target.contexts.URLIndex = index
 			target.url, target.servesCompletions = getCompletionURL(target.url), true
 		}
 	}

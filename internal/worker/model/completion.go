@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/worker/model/openai"
@@ -25,15 +26,22 @@ func getCompletionURL(base *url.URL) *url.URL {
 // callCompletions computes the step with a chat completion.
 func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, attempt *Attempt) (Result, *Error) {
 	var (
-		body    []byte
 		pending *openai.PendingStep
 		err     error
 	)
 	attempt.runOnProcessor(func() {
 		if ctx.Err() == nil {
-			body, pending, err = caller.adapter.BuildRequest(attempt.Request, attempt.PreviousError)
+			pending, err = caller.adapter.PrepareStep(attempt.Request, attempt.PreviousError)
 		}
 	})
+	var body []byte
+	if pending != nil {
+		defer pending.EndProbe()
+		attempt.waitForProbes(ctx, func(mayWait bool) <-chan struct{} {
+			return pending.PlanProbe(&target.contexts, mayWait)
+		})
+		attempt.runOnProcessor(func() { body, err = pending.EncodeRequest() })
+	}
 	if ctx.Err() != nil {
 		return Result{}, caller.classifyTransportError(ctx, target, ctx.Err(), false)
 	}
@@ -43,9 +51,14 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	}
 	received, failure := caller.postRequest(ctx, target, attempt, body, world.ComputeDigest(body))
 	if failure != nil {
-		verdict := pending.GetOverflowVerdict()
-		if verdict != nil && strings.HasPrefix(failure.Message, largeRequestAdvice) {
-			failure.Message, failure.IsTruncationProbe, failure.isReadByRetry = verdict.Error(), true, true
+		if failure.Status == 0 && ctx.Err() == nil { // The connection was refused or lost.
+			target.contexts.ResetBounds()
+		}
+		if err := recordProbeFailure(pending, failure); err != nil {
+			failure.Message, failure.isReadByRetry = err.Error(), true
+			if failure.IsTruncationProbe = errors.Is(err, openai.ErrTruncationProbe); !failure.IsTruncationProbe {
+				failure.Outcome = pb.Outcome_OUTCOME_FATAL
+			}
 		} else if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
 			failure.Message = pending.NumberError(explainCompletionRefusal(target, failure)+failure.Message, false)
 		} else if failure.Status == http.StatusInternalServerError || failure.Status == http.StatusNotImplemented {
@@ -56,11 +69,12 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		}
 		return Result{}, failure
 	}
+	attempt.waitForProbes(ctx, func(bool) <-chan struct{} { return pending.FindDecidingProbe(received.body) })
 	var result Result
 	var usage []world.Usage
 	var response []byte
 	attempt.runOnProcessor(func() {
-		response, usage, err = pending.BuildResponse(received.body, &target.prompts)
+		response, usage, err = pending.BuildResponse(received.body)
 		if err == nil {
 			result, err = ParseResponse(response, caller.rules, attempt.Request, caller.counterNames...)
 		}
@@ -78,6 +92,42 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	}
 	result.Usage, result.RequestedModel, result.ServedModel = usage, pending.RequestedModel, pending.ServedModel
 	return result, nil
+}
+
+// waitForProbes waits for each channel that findProbe returns, for at most half of the call's remaining time in all.
+// The last call of findProbe returns nil, or has mayWait false.
+func (attempt *Attempt) waitForProbes(ctx context.Context, findProbe func(mayWait bool) <-chan struct{}) {
+	done := findProbe(true)
+	if done == nil {
+		return
+	}
+	startTime := time.Now()
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithTimeout(ctx, deadline.Sub(startTime)/2)
+	defer cancel()
+	for done != nil && ctx.Err() == nil {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+		done = findProbe(ctx.Err() == nil)
+	}
+	attempt.localTime += time.Since(startTime)
+}
+
+// recordProbeFailure returns the error that replaces the message of failure, or nil.
+func recordProbeFailure(pending *openai.PendingStep, failure *Error) error {
+	isInvalid := failure.Outcome == pb.Outcome_OUTCOME_INVALID
+	switch {
+	case isInvalid && strings.HasPrefix(failure.Message, largeRequestAdvice):
+		return pending.RecordFailure(openai.ProbeTooLarge)
+	case isInvalid && (failure.Status == http.StatusBadRequest || failure.Status == http.StatusUnprocessableEntity):
+		return pending.RecordFailure(openai.ProbeRefused)
+	case failure.Outcome == pb.Outcome_OUTCOME_FAILED:
+		return pending.RecordFailure(openai.ProbeFailed)
+	default:
+		return nil
+	}
 }
 
 func classifyCompletionError(target *endpoint, received response, usage []world.Usage, err error) *Error {

@@ -291,61 +291,15 @@ func TestCompletion_CountsTokensThatAServerReportsSeparately(t *testing.T) {
 	}
 }
 
-func TestCompletion_TruncatedPromptIsFatal(t *testing.T) {
-	english := strings.Repeat("The baker walks to the market. ", 2000) // 12,000 words
-	chinese := strings.Repeat("面包师今天早上去市场购买新鲜的面粉和鸡蛋。", 600)            // 12,000 ideographs
-	buildWords := func(count int) string { return strings.Repeat("word ", count) }
-	for _, test := range []struct {
-		prompt, usage string
-		isTruncated   bool
-	}{
-		{english, `"prompt_tokens":2048`, true},
-		{english, `"prompt_tokens":2048,"prompt_tokens_details":{"cached_tokens":2047}`, true},
-		{english, `"prompt_tokens":8191`, true},
-		{english[:len(english)/4], `"prompt_tokens":1026`, true},
-		{chinese, `"prompt_tokens":2048`, true},
-		{strings.Repeat("flour,eggs,salt,", 2000), `"prompt_tokens":4096`, true},
-		{buildWords(2614), `"prompt_tokens":2048`, true},
-		{buildWords(2614), `"prompt_tokens":2400`, true},
-		{buildWords(4100), `"prompt_tokens":4095`, true},
-
-		{buildWords(2614), `"prompt_tokens":2048,"prompt_tokens_details":{"cached_tokens":1024}`, false},
-		{buildWords(1980), `"prompt_tokens":2048`, false},
-		{buildWords(2614), `"prompt_tokens":2048,"cache_read_input_tokens":1024`, false},
-		{strings.Repeat("0 1 ", 2000), `"prompt_tokens":2080`, false}, // an estimate of 4 characters a token
-		{english, `"prompt_tokens":12000`, false},
-		{english, `"prompt_tokens":0`, false},
-		{english, `"prompt_tokens":200,"prompt_tokens_details":{"cached_tokens":13800}`, false},
-		{english, `"prompt_tokens":200,"cache_creation_input_tokens":13800`, false},
-		{chinese, `"prompt_tokens":5400`, false},
-		{strings.Repeat("สวัสดีครับวันนี้อากาศดีมาก", 600), `"prompt_tokens":3000`, false},
-		{strings.Repeat("哈", 16000), `"prompt_tokens":2000`, false},
-		{"a" + strings.Repeat(" ", 30000) + strings.Repeat("=", 30000), `"prompt_tokens":700`, false},
-	} {
-		body := formatCompletion(greeting, `"usage":{"completion_tokens":5,`+test.usage+`}`)
-		spec := newCompletionSpec(startFixedService(t, 200, body))
-		spec.Model.Openai.Prompt = test.prompt
-		_, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
-		if !test.isTruncated {
-			require.NoError(t, err, "%.40s: %s", test.prompt, test.usage)
-			continue
-		}
-		require.ErrorContains(t, err, "truncated the prompt", "%.40s: %s", test.prompt, test.usage)
-		failure := requireOutcome(t, err, pb.Outcome_OUTCOME_FATAL)
-		require.True(t, failure.MayBeBilled())
-		require.NotEmpty(t, failure.Usage)
-	}
-}
-
 func TestCompletion_TruncationErrorNamesTheSettingThatAcceptsUncountedTokens(t *testing.T) {
 	body := formatCompletion(greeting, `"usage":{"completion_tokens":5,"prompt_tokens":2048}`)
 	spec := newCompletionSpec(startFixedService(t, 200, body))
 	spec.Model.Openai.Prompt = strings.Repeat("The baker walks to the market. ", 2000)
-	_, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
-	require.ErrorContains(t, err, "--set model.openai.skip_truncation_check=true --allow-model-change")
+	_, failure := runStep(t, newTestAttempt(), newTestCaller(t, spec, nil))
+	require.Contains(t, failure.Message, "--set model.openai.skip_truncation_check=true --allow-model-change")
 
 	spec.Model.Openai.SkipTruncationCheck = true
-	_, err = newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+	_, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
 	require.NoError(t, err)
 }
 

@@ -13,5 +13,5 @@ type endpoint struct {
 	servesCompletions bool
 	// hasPermanentError is set while the latest attempt to connect failed for a reason that no retry removes.
 	hasPermanentError atomic.Bool
-	prompts           openai.PromptHistory
+	contexts          openai.ContextWindows
 }

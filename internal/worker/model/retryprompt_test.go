@@ -25,13 +25,18 @@ func TestCompletion_AReplyThatTheServerAbortedIsAFailure(t *testing.T) {
 }
 
 func TestCompletion_TheRetryOfAnUnparsedReplyDoesNotDependOnItsURL(t *testing.T) {
-	retrySpec, bodies := startTruncatingService(t, 100, 8192, 0)
+	retrySpec, requests := startCompletionService(t, greeting)
+	retrySpec.Model.Openai.Revision = openai.LatestRevision
 	for range 2 {
 		spec := newCompletionSpec(startFixedService(t, 500, `{"error":{"message":"Failed to parse input at pos 8"}}`))
 		failure := requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_INVALID)
-		require.Nil(t, callOnNewWorker(t, retrySpec, failure))
+		attempt := newTestAttempt()
+		attempt.PreviousError = failure.Message
+		_, err := newTestCaller(t, retrySpec, nil).Call(t.Context(), attempt)
+		require.NoError(t, err)
 	}
-	first := <-bodies
-	require.Contains(t, first, "could not parse it")
-	require.Equal(t, first, <-bodies)
+	first, second := <-requests, <-requests
+	require.Contains(t, first.Messages[1].Content, "could not parse it")
+	first.Header, second.Header = nil, nil
+	require.Equal(t, first, second)
 }

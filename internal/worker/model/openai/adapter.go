@@ -44,9 +44,10 @@ type Adapter struct {
 	prompt, systemPrompt *template.Template
 	// model is nil if the name is constant, and so one of fixedFields.
 	model *template.Template
-	// fixedFields is the JSON object of the request fields that are equal in every step.
-	fixedFields jsontext.Value
-	spec        *pb.RunSpec
+	// fixedFields is the JSON object of the request fields that are equal in every step. shortReplyFields
+	// replaces it in some probes.
+	fixedFields, shortReplyFields jsontext.Value
+	spec                          *pb.RunSpec
 }
 
 // NewAdapter validates the model settings of spec, whose defaults must have been
@@ -65,7 +66,8 @@ func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 		maxMessageCount: int(options.GetMaxMessages()), revision: options.GetRevision(),
 		allowsProse: options.GetAllowProse(),
 	}
-	fixedFields, fieldError := buildFixedFields(options, format)
+	fixedFields, fieldError := buildFixedFields(options, format, options.GetMaxTokens())
+	shortReplyFields, _ := buildFixedFields(options, format, min(options.GetMaxTokens(), shortReplyTokens))
 	budgetError := validateBudget(spec.GetModel().GetBudget())
 	err := cmp.Or(validateSettings(options), modelError, promptError, systemPromptError, fieldError, budgetError)
 	if err != nil {
@@ -74,7 +76,7 @@ func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 	if format.maxMessageCount > 0 && spec.GetLookahead() == 0 {
 		return nil, newSettingError("max_messages", "needs lookahead")
 	}
-	return &Adapter{format, options, prompt, systemPrompt, model, fixedFields, spec}, nil
+	return &Adapter{format, options, prompt, systemPrompt, model, fixedFields, shortReplyFields, spec}, nil
 }
 
 func hasModelTemplate(options *pb.OpenAI) bool { return strings.Contains(options.GetModel(), "{{") }
@@ -91,6 +93,8 @@ func validateSettings(options *pb.OpenAI) error {
 		return newSettingError("prompt", "required key is missing")
 	case options.GetMaxTokens() < 1:
 		return newSettingError("max_tokens", "must be at least 1, got %d", options.GetMaxTokens())
+	case options.GetContextTokens() < 0:
+		return newSettingError("context_tokens", "must not be negative, got %d", options.GetContextTokens())
 	}
 	return cmp.Or(
 		settings.CheckRange("model.openai.revision", options.GetRevision(), 0, LatestRevision),

@@ -141,7 +141,7 @@ func FuzzComputeStep(f *testing.F) {
 			return
 		}
 		require.True(t, json.Valid(body))
-		if response, _, err := pending.BuildResponse([]byte(completion), new(PromptHistory)); err == nil {
+		if response, _, err := pending.BuildResponse([]byte(completion)); err == nil {
 			require.True(t, json.Valid(response))
 		}
 	})

@@ -69,16 +69,17 @@ type choice struct {
 }
 
 // ParseUsage returns the usage that any response body reports.
-func ParseUsage(body []byte) []world.Usage {
+func ParseUsage(body []byte) []world.Usage { return parseBodyUsage(body).listUsage() }
+
+func parseBodyUsage(body []byte) tokenCounts {
 	var fields envelope
 	_ = json.Unmarshal(body, &fields, jsonOptions) // the members before a syntax error still count
-	return parseUsage(fields.Usage, fields.Timings).listUsage()
+	return parseUsage(fields.Usage, fields.Timings)
 }
 
 // BuildResponse converts a body that had status 200 to a response body of the model protocol. It may be
 // called once. The usage is meaningful after an error too, which is an *APIError if the body holds one.
-// history belongs to the server that sent body.
-func (pending *PendingStep) BuildResponse(body []byte, history *PromptHistory) ([]byte, []world.Usage, error) {
+func (pending *PendingStep) BuildResponse(body []byte) ([]byte, []world.Usage, error) {
 	var fields envelope
 	syntaxError := json.Unmarshal(body, &fields, jsonOptions)
 	tokens := parseUsage(fields.Usage, fields.Timings)
@@ -94,7 +95,7 @@ func (pending *PendingStep) BuildResponse(body []byte, history *PromptHistory) (
 	case syntaxError != nil:
 		err = fmt.Errorf("malformed completion: %w", syntaxError)
 	case len(choices) == 1:
-		response, err = pending.applyChoice(&choices[0], tokens, history)
+		response, err = pending.applyChoice(&choices[0], tokens)
 	default:
 		err = fmt.Errorf("expected a completion with 1 choice, got %d", len(choices))
 		if apiError := ParseError(body); apiError != nil {
@@ -104,13 +105,16 @@ func (pending *PendingStep) BuildResponse(body []byte, history *PromptHistory) (
 	return response, tokens.listUsage(), err
 }
 
-func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts, history *PromptHistory) ([]byte, error) {
+func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts) ([]byte, error) {
 	if len(choice.Error) > 0 {
 		// Generation had begun, so the call may be billed whatever the error's code.
 		return nil, &APIError{Message: parseErrorFields(choice.Error).Message, Status: 500}
 	}
 	if pending.adapter.settings.GetRevision() >= 2 && serverFaultPattern.MatchString(choice.FinishReason) {
 		return nil, &APIError{Message: fmt.Sprintf("reply with finish_reason %.64q", choice.FinishReason), Status: 500}
+	}
+	if pending.plan.paddingCount > 0 {
+		return nil, pending.checkProbe(tokens)
 	}
 	content, reasoning, err := parseContent(choice.Message.Content)
 	if err != nil {
@@ -120,10 +124,10 @@ func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts, hist
 	separateReasoning, _ := choice.Message.Reasoning.(string)
 	reasoning = cmp.Or(reasoningContent, separateReasoning, reasoning)
 	saved := output{content, reasoning, choice.FinishReason, tokens, pending.ServedModel}
-	if err := cmp.Or(pending.checkPromptLength(tokens, history), pending.checkReplyLength(&saved)); err != nil {
+	if err := pending.checkReplyLength(&saved); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrServerSettings, err)
 	}
-	if err := pending.checkContextLimit(int64(tokens.Prompt), history); err != nil {
+	if err := pending.checkTruncation(&saved); err != nil {
 		return nil, err
 	}
 	adapter := pending.adapter

@@ -20,8 +20,7 @@ func computeIdleStep(t *testing.T, maxIdleSteps int32, private, content string) 
 	body, pending, err := adapter.BuildRequest(&world.Request{Step: 1, Agent: agent}, "")
 	require.NoError(t, err)
 	response, _, err := pending.BuildResponse(
-		fmt.Appendf(nil, `{"choices":[{"finish_reason":"stop","message":{"content":%q}}]}`, content),
-		new(PromptHistory))
+		fmt.Appendf(nil, `{"choices":[{"finish_reason":"stop","message":{"content":%q}}]}`, content))
 	var fields struct{ Idle json.RawMessage }
 	if err == nil {
 		require.NoError(t, json.Unmarshal(response, &fields))

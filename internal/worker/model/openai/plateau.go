@@ -7,9 +7,6 @@ const (
 	// different lengths, and that number times the range of the lengths reaches minPlateauScore.
 	minPlateauLengthCount = 5
 	minPlateauScore       = 200
-	// Few honest counts are a usual context size, so such a count has lower thresholds.
-	minContextLengthCount = 3
-	minContextScore       = 120
 	// Lengths that are closer together suffice if no call in between has another count.
 	minStreakLengthCount = 4
 	minStreakChangeCount = 12
@@ -36,12 +33,9 @@ type streak struct {
 func (detector *plateauDetector) addPrompt(length, tokenCount int64) bool {
 	detector.updateLengths(length, tokenCount)
 	isStreak := detector.streak.addPrompt(length, tokenCount)
-	lengthCount, minLengthCount, minScore := len(detector.lengths), minPlateauLengthCount, int64(minPlateauScore)
-	if isContextSize(tokenCount) {
-		minLengthCount, minScore = minContextLengthCount, minContextScore
-	}
-	return isStreak || tokenCount == detector.tokenCount && lengthCount >= minLengthCount &&
-		int64(lengthCount)*(detector.lengths[lengthCount-1]-detector.lengths[0]) >= minScore
+	lengthCount := len(detector.lengths)
+	return isStreak || tokenCount == detector.tokenCount && lengthCount >= minPlateauLengthCount &&
+		int64(lengthCount)*(detector.lengths[lengthCount-1]-detector.lengths[0]) >= minPlateauScore
 }
 
 func (detector *plateauDetector) updateLengths(length, tokenCount int64) {

@@ -1,121 +1,156 @@
 package openai
 
 import (
-	"errors"
-	"fmt"
-	"regexp"
-	"strconv"
-	"strings"
+	"math"
+
+	"outstep/internal/pb"
 )
 
-// A count that equals a usual context size may be the prompt's length or the server's limit. Unless the server has
-// already counted more, two further attempts decide it. The probe sends the same prompt with padding, which raises
-// the count unless that is the limit. The last attempt sends the original request again, so that the saved reply
-// does not depend on the probe. Any worker may make either, so their state is in the previous attempt's error.
+// A probe is an attempt whose prompt is padded and whose reply is discarded. It is an attempt of its own so that
+// budgets and limits count it. The step is then repeated with its original request, so that no record depends on it.
+//
+// Any attempt becomes a search probe if its worker lacks a measurement; see window.go. A reply that the measurements do
+// not prove whole is followed by a step probe, which adds one word for each token of that reply. The count grows by as
+// much only if prompt and reply fit. Any worker may make the next attempt, so the step's state is in the error.
 const (
-	probeWord      = " the"
-	probeWordCount = 16
-	// Two counts that differ by at most probeTolerance can result from one limit.
-	probeTolerance = 2 * contextSizeTolerance
+	// paddingWord is one token in every usual tokenizer.
+	paddingWord     = " the"
+	minPaddingCount = 16
+	// The padding may add growthTolerance fewer tokens than it has words.
+	growthTolerance = 4
+	// shortReplyTokens is the lowest limit on a reply that all servers accept.
+	shortReplyTokens = 16
+	// maxExpectedReplyTokens bounds the reply that the first search probe allows for.
+	maxExpectedReplyTokens = 4096
 	// maxCauseBytes bounds the part of a reply's error that a prompt quotes.
 	// That part survives within the 1 KiB of a probe's error.
 	maxCauseBytes = 800
-
-	suspectedVerdict = "may be the context length; repeating the call with padding"
-	confirmedVerdict = "is not the context length; repeating the call without padding"
 )
 
-// ErrTruncationProbe marks an attempt whose reply is discarded only to test for truncation. Nothing has failed.
-var ErrTruncationProbe = errors.New("truncation probe")
-
-var probeErrorPattern = regexp.MustCompile(fmt.Sprintf(`(?s)^%s: usage\.prompt_tokens (\d+) (%s|%s)(?:; after (.*))?$`,
-	ErrTruncationProbe, suspectedVerdict, confirmedVerdict))
-
-// truncationProbe is what the previous attempt has found. At most one count is positive.
-type truncationProbe struct {
-	suspectedCount, confirmedCount int64
-	// previousError is that of the attempt whose count was suspected.
-	previousError string
+// probePlan is zero for an attempt that sends the original request.
+type probePlan struct {
+	paddingCount  int64
+	hasShortReply bool
+	// search is nil for a step probe.
+	search *searchProbe
 }
 
-func parseProbeError(message string) truncationProbe {
-	match := probeErrorPattern.FindStringSubmatch(message)
-	if match == nil {
-		return truncationProbe{previousError: message}
-	}
-	count, _ := strconv.ParseInt(match[1], 10, 64)
-	if match[2] == suspectedVerdict {
-		return truncationProbe{suspectedCount: count, previousError: match[3]}
-	}
-	return truncationProbe{confirmedCount: count, previousError: match[3]}
-}
-
-func (probe truncationProbe) buildError(count int64, verdict string) error {
-	if probe.previousError != "" {
-		verdict += "; after " + probe.previousError
-	}
-	return fmt.Errorf("%w: usage.prompt_tokens %d %s", ErrTruncationProbe, count, verdict)
-}
-
-func (probe truncationProbe) getPadding() string {
-	if probe.suspectedCount == 0 {
-		return ""
-	}
-	return strings.Repeat(probeWord, probeWordCount)
-}
-
-// checkPaddedCount never returns nil, because the reply to a padded prompt must not be saved. count is 0 if unknown.
-func (probe truncationProbe) checkPaddedCount(count int64) error {
-	switch growth := count - probe.suspectedCount; {
-	case isEqualCount(count, probe.suspectedCount):
-		return fmt.Errorf("%w: it truncated the prompt: usage.prompt_tokens is %d, and %d with %d more words; %s",
-			ErrServerSettings, probe.suspectedCount, count, probeWordCount, truncationAdvice)
-	case growth > int64(len(probe.getPadding())): // This server has a longer context than the previous attempt's.
-		return fmt.Errorf("an earlier attempt's server truncated the prompt from about %d tokens to %d; %s",
-			count, probe.suspectedCount, truncationAdvice)
-	default:
-		return probe.buildError(probe.suspectedCount, confirmedVerdict)
-	}
-}
-
-// GetOverflowVerdict returns the error of a padded request that the server has refused as too large, or nil for one
-// without padding. A server that refuses such a prompt has not truncated the original.
-func (pending *PendingStep) GetOverflowVerdict() error {
-	if pending.probe.suspectedCount == 0 {
+// PlanProbe decides whether the attempt is a probe. If that depends on a probe in flight and mayWait is set, it instead
+// returns a channel that is closed when it should be called again. EndProbe must follow the attempt.
+func (pending *PendingStep) PlanProbe(windows *ContextWindows, mayWait bool) <-chan struct{} {
+	if pending.adapter.settings.GetSkipTruncationCheck() {
 		return nil
 	}
-	return pending.probe.buildError(pending.probe.suspectedCount, confirmedVerdict)
-}
-
-// checkContextLimit returns nil if the attempt needs no probe and is none.
-func (pending *PendingStep) checkContextLimit(count int64, history *PromptHistory) error {
-	settings, probe := pending.adapter.settings, pending.probe
-	if settings.GetRevision() < 2 || settings.GetSkipTruncationCheck() {
-		count = 0
+	window, state := windows.getWindow(pending.RequestedModel), &pending.probe
+	if state.urlIndex != windows.URLIndex {
+		*state = probeState{stage: stageNone, urlIndex: windows.URLIndex, previousError: state.previousError}
 	}
-	highestCount := history.updateHighestCount(count)
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	pending.window, pending.hasTrend = window, window.trend.byLength.sampleCount > 0
+	call, promptSize := pending.predictCounts()
+	isMeasured := window.isUncounted || window.isMeasured(call, pending.adapter.getDeclaredTokens())
 	switch {
-	case probe.suspectedCount > 0:
-		return probe.checkPaddedCount(count)
-	case mayBeContextLimit(count) && pending.promptBounds.mayBeCounted(count) && isEqualCount(count, highestCount) &&
-		!isEqualCount(count, probe.confirmedCount):
-		return probe.buildError(count, suspectedVerdict)
-	default:
-		return nil
+	case state.stage == stageSuspected || state.stage == stageRefused || state.stage == stageConfirmed:
+	case isMeasured || window.limitTokens > 0:
+	case window.searchProbeDone == nil:
+		if probe, ok := window.planSearchProbe(call, promptSize, pending.getMaxProbeSize(promptSize)); ok {
+			window.searchProbeDone = make(chan struct{})
+			pending.plan = probePlan{paddingCount: probe.paddingCount, search: &probe}
+			return nil
+		}
+		isMeasured = window.isMeasured(call, pending.adapter.getDeclaredTokens())
+	case mayWait && (window.excessiveSize > 0 || state.stage == stageUnmeasured):
+		// One probe usually suffices, so other calls run beside the first. Beside later ones they could be wasted.
+		return window.searchProbeDone
+	}
+	if state.stage == stageSuspected || state.stage == stageRefused || state.stage == stageUnmeasured && !isMeasured {
+		pending.planStepProbe()
+	}
+	return nil
+}
+
+// predictCounts returns the counts that the measurements should cover, and an estimate of the prompt's count.
+func (pending *PendingStep) predictCounts() (call sample, promptSize int64) {
+	const bytesPerToken = 4
+	window, bounds := pending.window, pending.promptBounds
+	if pending.probe.stage != stageNone {
+		return bounds.newSample(pending.probe.prompt, pending.probe.reply), pending.probe.prompt
+	}
+	promptSize = bounds.byteCount / bytesPerToken
+	call = bounds.newSample(promptSize, min(pending.adapter.getMaxReplyTokens()/4, maxExpectedReplyTokens))
+	if window.latest.prompt > 0 {
+		promptSize = int64(window.latest.getLengthDensity() * float64(bounds.length))
+		call.prompt = promptSize * 5 / 4 // Growing prompts are measured before a reply has to be discarded.
+	}
+	call.reply = max(call.reply, window.longestReply)
+	return call, promptSize
+}
+
+// getMaxProbeSize keeps a search probe within context_tokens and model.max_usage_per_call.
+func (pending *PendingStep) getMaxProbeSize(promptSize int64) int64 {
+	adapter := pending.adapter
+	size := adapter.getMaxPromptTokens(adapter.getMaxReplyTokens()) - max(pending.promptBounds.max-promptSize, 0)
+	if declaredTokens := adapter.getDeclaredTokens(); declaredTokens > 0 {
+		size = min(size, declaredTokens)
+	}
+	return min(size, promptSize+maxMessageBytes/int64(len(paddingWord)))
+}
+
+// getMaxPromptTokens returns the longest prompt that model.max_usage_per_call allows beside replyTokens.
+func (adapter *Adapter) getMaxPromptTokens(replyTokens int64) int64 {
+	count, maxima := float64(math.MaxInt32), adapter.spec.GetModel().GetMaxUsagePerCall()
+	if maximum := maxima[pb.TokensUsage]; maximum > 0 {
+		count = min(count, maximum-float64(replyTokens))
+	}
+	if maximum := maxima[pb.PromptTokensUsage]; maximum > 0 {
+		count = min(count, maximum)
+	}
+	return int64(count)
+}
+
+func (adapter *Adapter) getDeclaredTokens() int64 { return int64(adapter.settings.GetContextTokens()) }
+func (adapter *Adapter) getMaxReplyTokens() int64 { return int64(adapter.settings.GetMaxTokens()) }
+
+// planStepProbe keeps max_tokens if it can, because some servers cut a prompt to what that leaves of the context.
+func (pending *PendingStep) planStepProbe() {
+	adapter, state := pending.adapter, pending.probe
+	count := max(min(state.reply, adapter.getMaxReplyTokens()+maxTokensTolerance)+growthTolerance, minPaddingCount)
+	pending.plan.hasShortReply = state.stage == stageRefused ||
+		state.prompt+count > adapter.getMaxPromptTokens(adapter.getMaxReplyTokens())
+	count = min(count, adapter.getMaxPromptTokens(shortReplyTokens)-state.prompt)
+	pending.plan.paddingCount = max(count, minPaddingCount)
+}
+
+// EndProbe lets the attempts continue that wait for this one.
+func (pending *PendingStep) EndProbe() {
+	if window := pending.window; pending.plan.search != nil {
+		window.mutex.Lock()
+		defer window.mutex.Unlock()
+		close(window.searchProbeDone)
+		window.searchProbeDone = nil
 	}
 }
 
-func isEqualCount(first, second int64) bool { return max(first-second, second-first) <= probeTolerance }
-
-// mayBeContextLimit extends isContextSize to the multiples of 1,024 and of 1,000, from 2,000.
-func mayBeContextLimit(count int64) bool {
-	highest := count + contextSizeTolerance
-	return isContextSize(count) || highest >= 2000 && min(highest%1000, highest%1024) <= 2*contextSizeTolerance
-}
-
-func (history *PromptHistory) updateHighestCount(count int64) int64 {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	history.highestCount = max(history.highestCount, count)
-	return history.highestCount
+// FindDecidingProbe returns nil unless a probe is in flight that may prove the completion in body whole. The channel is
+// closed when that probe ends.
+func (pending *PendingStep) FindDecidingProbe(body []byte) <-chan struct{} {
+	window := pending.window
+	if window == nil || pending.plan.paddingCount > 0 {
+		return nil
+	}
+	window.mutex.Lock()
+	done := window.searchProbeDone
+	window.mutex.Unlock()
+	if done == nil {
+		return nil
+	}
+	tokens := parseBodyUsage(body)
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	call := sample{prompt: window.getPromptCount(tokens), reply: int64(tokens.Completion)}
+	if window.isMeasured(call, pending.adapter.getDeclaredTokens()) {
+		return nil
+	}
+	return done
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
@@ -60,8 +61,8 @@ func (format replyFormat) buildSchema() jsontext.Value {
 
 func getSystemRole(options *pb.OpenAI) string { return cmp.Or(options.GetSystemRole(), "system") }
 
-func buildFixedFields(options *pb.OpenAI, format replyFormat) (jsontext.Value, error) {
-	fields := map[string]any{"model": options.GetModel(), options.ResolveMaxTokensField(): options.GetMaxTokens()}
+func buildFixedFields(options *pb.OpenAI, format replyFormat, maxTokens int32) (jsontext.Value, error) {
+	fields := map[string]any{"model": options.GetModel(), options.ResolveMaxTokensField(): maxTokens}
 	if hasModelTemplate(options) {
 		if slices.Contains(options.GetOmitFields(), "model") {
 			return nil, newSettingError("omit_fields", "cannot omit model, because model.openai.model is a template")
@@ -111,7 +112,7 @@ type completionRequest struct {
 	FixedFields    jsontext.Value `json:",embed"`
 }
 
-// PendingStep holds what is needed to interpret a completion. It refers to no neighbor and no prompt.
+// PendingStep is one attempt at a step. It refers to no neighbor, and after EncodeRequest to no prompt.
 type PendingStep struct {
 	// RequestedModel is the rendered name. BuildResponse sets ServedModel to the one in the response, if any.
 	RequestedModel, ServedModel string
@@ -119,18 +120,33 @@ type PendingStep struct {
 	adapter      *Adapter
 	step         world.Step
 	state        *agentState
+	fields       completionRequest
 	promptBounds tokenBounds
 	// rejectedCount is the number of earlier replies in the series of this attempt.
 	rejectedCount int
-	probe         truncationProbe
+
+	probe probeState
+	// PlanProbe sets these. hasTrend says whether window had accepted a reply by then.
+	plan     probePlan
+	window   *contextWindow
+	hasTrend bool
 }
 
-// BuildRequest returns the body of the completion request, which depends only on
-// the arguments and the settings. previousError is empty except after an invalid response.
+// BuildRequest returns the body of an attempt that is no probe, which depends only on the arguments and the settings.
 func (adapter *Adapter) BuildRequest(request *world.Request, previousError string) ([]byte, *PendingStep, error) {
-	state, err := parseAgentState(&request.Agent, adapter.rules)
+	pending, err := adapter.PrepareStep(request, previousError)
 	if err != nil {
 		return nil, nil, err
+	}
+	body, err := pending.EncodeRequest()
+	return body, pending, err
+}
+
+// PrepareStep renders the prompt. previousError is empty except after an invalid response.
+func (adapter *Adapter) PrepareStep(request *world.Request, previousError string) (*PendingStep, error) {
+	state, err := parseAgentState(&request.Agent, adapter.rules)
+	if err != nil {
+		return nil, err
 	}
 	mayFollowIdleStep := adapter.allowsIdleSteps() || adapter.revision >= 2 && adapter.spec.GetFirstStep() > 0
 	if mayFollowIdleStep && state.clearReachedDestination() {
@@ -139,37 +155,40 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	}
 	texts, err := adapter.renderTemplates(request, state)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	systemText, userText := texts.system, texts.user
 	probe := parseProbeError(previousError)
 	rejectedCount, cause := parseReplyError(probe.previousError)
 	if rejectedCount > 0 {
-		userText += "\n\nYour previous reply was rejected: " + adapter.formatCause(cause)
+		texts.user += "\n\nYour previous reply was rejected: " + adapter.formatCause(cause)
 	}
-	userText += probe.getPadding()
-	fields := completionRequest{FixedFields: adapter.fixedFields}
+	fields := completionRequest{Seed: adapter.deriveSeed(request, rejectedCount), FixedFields: adapter.fixedFields}
 	if adapter.model != nil {
 		fields.Model = texts.model
 	}
 	if role := getSystemRole(adapter.settings); role == "user" {
 		// Chat templates without a system role also demand that the roles alternate.
-		fields.Messages = []message{{role, systemText + "\n\n" + userText}}
+		fields.Messages = []message{{role, texts.system + "\n\n" + texts.user}}
 	} else {
-		fields.Messages = []message{{role, systemText}, {"user", userText}}
+		fields.Messages = []message{{role, texts.system}, {"user", texts.user}}
 	}
-	fields.Seed = adapter.deriveSeed(request, rejectedCount)
 	if adapter.settings.GetPromptCacheKey() {
 		// A key has at most 64 characters. It omits the run's id, so that a fork finds the prefixes of its origin.
 		fields.PromptCacheKey = fmt.Sprintf("outstep-%016x", xxhash.Sum64String(request.Agent.ID))
 	}
-	body, err := json.Marshal(fields, jsonOptions)
-	promptBounds := computeTokenBounds(systemText, userText)
-	if adapter.revision >= 2 {
-		promptBounds.byteCount = int64(len(systemText) + len(userText))
+	return &PendingStep{
+		RequestedModel: texts.model, adapter: adapter, step: request.Step, state: state, fields: fields,
+		promptBounds: computeTokenBounds(texts.system, texts.user), rejectedCount: rejectedCount, probe: probe,
+	}, nil
+}
+
+// EncodeRequest returns the body of the completion request. It may be called once.
+func (pending *PendingStep) EncodeRequest() ([]byte, error) {
+	fields := pending.fields
+	pending.fields = completionRequest{}
+	fields.Messages[len(fields.Messages)-1].Content += strings.Repeat(paddingWord, int(pending.plan.paddingCount))
+	if pending.plan.hasShortReply {
+		fields.FixedFields = pending.adapter.shortReplyFields
 	}
-	return body, &PendingStep{
-		RequestedModel: texts.model, adapter: adapter, step: request.Step, state: state,
-		promptBounds: promptBounds, rejectedCount: rejectedCount, probe: probe,
-	}, err
+	return json.Marshal(fields, jsonOptions)
 }

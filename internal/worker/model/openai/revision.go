@@ -16,7 +16,7 @@ import (
 //	2: The retry of a rejected reply has a seed. Templates use compareUnambiguously, isEqualByValue and
 //	   printChecked. Silence leaves public unchanged. Excess initial memories are refused.
 //	   Agents walk as moveAlongRay describes, and no prompt or edit revives a reached destination.
-//	   Truncation is tested as probe.go describes. No fault of a server and no URL changes a retry's request.
+//	   No fault of a server and no URL changes a retry's request.
 //	3: The same as 2. Runs of an earlier release have it.
 const LatestRevision = 3
 

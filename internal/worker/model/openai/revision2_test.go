@@ -115,7 +115,7 @@ func TestSilentAgentAtItsDestinationShowsNoneAndKeepsItsPublicValue(t *testing.T
 	require.NoError(t, err)
 	assert.Contains(t, string(body), "<null>")
 	response, _, err := pending.BuildResponse(
-		[]byte(`{"choices":[{"finish_reason":"stop","message":{"content":"{\"say\":\"\"}"}}]}`), &PromptHistory{})
+		[]byte(`{"choices":[{"finish_reason":"stop","message":{"content":"{\"say\":\"\"}"}}]}`))
 	require.NoError(t, err)
 	assert.NotContains(t, string(response), `"public"`)
 }

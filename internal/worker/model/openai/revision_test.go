@@ -39,7 +39,7 @@ func TestBuildResponse_ChangesTheOldestMemoryOnceInHalfOfMaxMemories(t *testing.
 			require.NoError(t, err)
 			response, _, err := pending.BuildResponse(fmt.Appendf(nil,
 				`{"choices":[{"finish_reason":"stop","message":{"content":"{\"remember\":\"%d\"}"}}]}`, request.Step,
-			), new(PromptHistory))
+			))
 			require.NoError(t, err)
 			var fields struct {
 				Messages []message

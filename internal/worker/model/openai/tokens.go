@@ -25,19 +25,16 @@ type tokenBounds struct {
 	min, max int64
 	// length is min without its cap. Unlike the cap, it does not vary with the width of words and numbers.
 	length int64
-	// byteCount bounds the count in every language, whereas max assumes English. It is 0 below revision 2.
+	// byteCount bounds the count in every language, whereas max assumes English.
 	byteCount int64
-}
-
-// mayBeCounted is false for a fixed charge or a placeholder, which may well be equal for all prompts.
-func (bounds tokenBounds) mayBeCounted(count int64) bool {
-	return count <= bounds.max || count+contextSizeTolerance >= 1024 && count <= bounds.byteCount
 }
 
 // computeTokenBounds caps the lower bound at the estimate from characters, which servers without a tokenizer report.
 func computeTokenBounds(texts ...string) tokenBounds {
 	var minCount, maxCount, characterCount float64
+	var byteCount int64
 	for _, text := range texts {
+		byteCount += int64(len(text))
 		for field := range strings.FieldsSeq(text) {
 			minCount += countMinTokens(field)
 		}
@@ -52,6 +49,7 @@ func computeTokenBounds(texts ...string) tokenBounds {
 	}
 	return tokenBounds{
 		min: int64(min(minCount, characterCount*minTokensPerCharacter)), max: int64(maxCount), length: int64(minCount),
+		byteCount: byteCount,
 	}
 }
 

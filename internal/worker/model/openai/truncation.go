@@ -1,87 +1,84 @@
 package openai
 
 import (
+	"cmp"
 	"fmt"
-	"math/bits"
-	"sync"
 )
 
-// A server such as Ollama shortens a prompt that exceeds its context, and only usage.prompt_tokens shows it.
-// journal/openai-adapter.md has the error rates of both tests: a lower bound, and a plateau.
 const (
-	// minContextTokens is less than any server truncates a prompt to. A lower count is a placeholder.
-	minContextTokens = 128
-	// A count may be this far below the lower bound, or only contextSizeTolerance if it is a usual context size.
+	// A prompt count below minPromptTokens may be a placeholder.
+	minPromptTokens = 128
+	// A count may be this far below the lower bound of its prompt. journal/openai-adapter.md has the error rates.
 	promptCountTolerance = 128
-	contextSizeTolerance = 4
-	// minPlateauTokens is just below the smallest usual context. A lower count that never changes is a placeholder.
-	minPlateauTokens = 500
 )
 
-const truncationAdvice = "raise its context length (Ollama: OLLAMA_CONTEXT_LENGTH), or shorten the prompt; " +
-	"if that count only omits cached tokens, submit again with " +
-	"--set model.openai.skip_truncation_check=true --allow-model-change"
+const (
+	contextAdvice    = "raise its context length (Ollama: OLLAMA_CONTEXT_LENGTH), or shorten the prompt"
+	truncationAdvice = contextAdvice + "; if that count only omits cached tokens, submit again with " +
+		"--set model.openai.skip_truncation_check=true --allow-model-change"
+)
 
-// checkPromptLength detects a server that silently shortened the prompt to fit its context.
-func (pending *PendingStep) checkPromptLength(tokens tokenCounts, history *PromptHistory) error {
-	if pending.adapter.settings.GetSkipTruncationCheck() || tokens.Prompt < minContextTokens {
+// checkTruncation returns nil if the server has kept the whole prompt until the end of reply.
+func (pending *PendingStep) checkTruncation(reply *output) error {
+	tokens, bounds := reply.Usage, pending.promptBounds
+	call := bounds.newSample(int64(tokens.Prompt), int64(tokens.Completion))
+	if reply.FinishReason == "length" { // The reply is rejected anyway, and a shorter one may fit.
+		call.reply = 0
+	} else if call.reply == 0 {
+		call.reply = computeTokenBounds(reply.Content, reply.Reasoning).min
+	}
+	declaredTokens := pending.adapter.getDeclaredTokens()
+	if count := cmp.Or(call.prompt, bounds.min); declaredTokens > 0 && count+call.reply > declaredTokens {
+		return fmt.Errorf("%w: it truncated the prompt: %d prompt and %d reply tokens exceed "+
+			"model.openai.context_tokens (%d); %s", ErrServerSettings, count, call.reply, declaredTokens, contextAdvice)
+	}
+	if pending.window == nil { // skip_truncation_check is set
 		return nil
 	}
-	return history.checkCount(tokens, pending.promptBounds)
-}
-
-// isContextSize reports whether count is within contextSizeTolerance of a power of two from 1,024.
-func isContextSize(count int64) bool {
-	highest := uint64(count + contextSizeTolerance)
-	return highest >= 1024 && bits.Len64(uint64(count-contextSizeTolerance-1)) != bits.Len64(highest)
-}
-
-// PromptHistory holds what one server's token counts have shown. The zero value is ready, and safe for concurrent use.
-type PromptHistory struct {
-	mutex sync.Mutex
-	// No field says whether prompt_tokens includes the cached tokens. Each of these is set by a
-	// response that only that convention explains. Until then, a count must be too low under both.
-	hasIncludedCache, hasOmittedCache bool
-	plateau                           plateauDetector
-	// highestCount is a lower bound of the context length.
-	highestCount int64
-}
-
-func (history *PromptHistory) checkCount(tokens tokenCounts, bounds tokenBounds) error {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	count, tolerance := history.inferFullCount(tokens, bounds), int64(promptCountTolerance)
-	if isContextSize(count) {
-		tolerance = contextSizeTolerance
+	if call.prompt >= minPromptTokens && int64(tokens.maxPrompt)+promptCountTolerance < bounds.min {
+		return fmt.Errorf("%w: it truncated the prompt from at least %d tokens to %d (usage.prompt_tokens); %s",
+			ErrServerSettings, bounds.min, call.prompt, truncationAdvice)
 	}
-	if count+tolerance < bounds.min {
-		return fmt.Errorf("it truncated the prompt from at least %d tokens to %d (usage.prompt_tokens); %s",
-			bounds.min, tokens.Prompt, truncationAdvice)
-	}
-	if isContextSize(int64(tokens.Prompt)) { // the uncached part of a prompt has that length only now and then
-		count = int64(tokens.Prompt)
-	}
-	if count < minPlateauTokens || !bounds.mayBeCounted(int64(tokens.Prompt)) {
+	// No text has more tokens than bytes. A real reply can, if the server hides its reasoning.
+	isPlaceholder := call.prompt == 0 || call.prompt > bounds.byteCount ||
+		call.prompt < minPromptTokens && call.reply > int64(len(reply.Content)+len(reply.Reasoning))
+	window := pending.window
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	window.isUncounted = isPlaceholder || window.isUncounted && call.prompt < minCutTokens
+	if window.isUncounted {
 		return nil
 	}
-	isPlateau := history.plateau.addPrompt(bounds.length, count)
-	if isPlateau {
-		return fmt.Errorf("it truncated the prompt: usage.prompt_tokens is %d for all of the longest prompts, "+
-			"although their lengths differ (a fork can leave out the saved steps with that count in their output); %s",
-			tokens.Prompt, truncationAdvice)
+	call.prompt = window.getPromptCount(tokens)
+	return pending.checkCounts(call)
+}
+
+// checkCounts requires that the caller holds the window's mutex.
+func (pending *PendingStep) checkCounts(call sample) error {
+	window, state, adapter := pending.window, pending.probe, pending.adapter
+	window.latest, window.longestReply = call, max(window.longestReply, call.reply)
+	window.recordCount(call.prompt)
+	isPlateau := window.trend.addToPlateau(call)
+	// The first calls only establish the trend.
+	isSuspected := isPlateau || pending.hasTrend && window.trend.isDensityLow(call) ||
+		window.mayBeCut(call, adapter.getDeclaredTokens(), adapter.getMaxReplyTokens())
+	switch {
+	case state.stage == stageConfirmed && isEqualCount(call.prompt, state.prompt) && call.reply <= state.reply:
+	case isSuspected && !window.resemblesConfirmed(call):
+		window.suspected = call
+		return state.buildError(stageSuspected, call.prompt, call.reply)
+	case !window.isMeasured(call, adapter.getDeclaredTokens()):
+		return state.buildError(stageUnmeasured, call.prompt, call.reply)
 	}
+	window.trend.addAccepted(call)
 	return nil
 }
 
-// inferFullCount returns the most tokens that the server can have read of a prompt.
-func (history *PromptHistory) inferFullCount(tokens tokenCounts, bounds tokenBounds) int64 {
-	count, countWithCache := int64(tokens.Prompt), int64(tokens.maxPrompt)
-	history.hasOmittedCache = history.hasOmittedCache || tokens.omitsCache
-	if count >= bounds.min && countWithCache > max(bounds.max, count+minPlateauTokens) {
-		history.hasIncludedCache = true
+// getPromptCount includes the cached tokens. No field says whether prompt_tokens does, but some responses show it.
+func (window *contextWindow) getPromptCount(tokens tokenCounts) int64 {
+	window.omitsCache = window.omitsCache || tokens.omitsCache
+	if window.omitsCache {
+		return int64(tokens.maxPrompt)
 	}
-	if history.hasIncludedCache && !history.hasOmittedCache {
-		return count
-	}
-	return countWithCache
+	return int64(tokens.Prompt)
 }

@@ -11,120 +11,121 @@ import (
 	"outstep/internal/world"
 )
 
-// instructionWordCount is about the length of the system message.
-const instructionWordCount = 60
-
-// completePrompt returns the error of a step whose messages have wordCount words, and whose usage has tokenCount.
-func completePrompt(t *testing.T, adapter *Adapter, history *PromptHistory, wordCount, tokenCount int) error {
-	private := fmt.Appendf(nil, `{"diary":%q}`, strings.Repeat("market, ", wordCount-instructionWordCount))
-	_, pending, err := adapter.BuildRequest(&world.Request{Step: 1, Agent: world.Agent{Private: private}}, "")
+// checkUsage returns the error for a prompt and the members of its usage, in a worker that needs no measurement.
+func checkUsage(t *testing.T, windows *ContextWindows, prompt, usage string) error {
+	windows.getWindow("mock").keptTokens = 1 << 20
+	adapter := newTestAdapter(t, "{{.Agent.Private.diary}}")
+	private := fmt.Appendf(nil, `{"diary":%q}`, prompt)
+	pending, err := adapter.PrepareStep(&world.Request{Step: 1, Agent: world.Agent{Private: private}}, "")
 	require.NoError(t, err)
-	_, _, err = pending.BuildResponse(fmt.Appendf(nil, `{"usage":{"prompt_tokens":%d},
-		"choices":[{"finish_reason":"stop","message":{"content":"{\"say\":\"\"}"}}]}`, tokenCount), history)
+	pending.RequestedModel = "mock"
+	pending.PlanProbe(windows, false)
+	_, _, err = pending.BuildResponse(fmt.Appendf(nil, `{"usage":{"completion_tokens":5,%s},
+		"choices":[{"finish_reason":"stop","message":{"content":"{\"say\":\"\"}"}}]}`, usage))
 	return err
 }
 
-func TestBuildResponse_RefusesATokenCountThatStopsGrowingWithThePrompt(t *testing.T) {
-	adapter := newTestAdapter(t, "{{.Agent.Private.diary}}")
-	for _, test := range []struct{ contextTokens, keptTokens, expectedCount int }{
-		{2048, 2048, 4}, {3000, 2744, 5}, {4096, 2500, 5},
+func buildWords(count int) string { return strings.Repeat("word ", count) }
+
+func TestBuildResponse_RefusesACountFarBelowTheWordCount(t *testing.T) {
+	english := strings.Repeat("The baker walks to the market. ", 2000) // 12,000 words
+	chinese := strings.Repeat("面包师今天早上去市场购买新鲜的面粉和鸡蛋。", 600)            // 12,000 ideographs
+	for _, test := range []struct {
+		prompt, usage string
+		isTruncated   bool
+	}{
+		{english, `"prompt_tokens":2048`, true},
+		{english, `"prompt_tokens":2048,"prompt_tokens_details":{"cached_tokens":2047}`, true},
+		{english, `"prompt_tokens":8191`, true},
+		{english[:len(english)/4], `"prompt_tokens":1026`, true},
+		{chinese, `"prompt_tokens":2048`, true},
+		{strings.Repeat("flour,eggs,salt,", 2000), `"prompt_tokens":4096`, true},
+		{buildWords(2614), `"prompt_tokens":2048`, true},
+		{buildWords(2614), `"prompt_tokens":2400`, true},
+
+		{buildWords(2614), `"prompt_tokens":2048,"prompt_tokens_details":{"cached_tokens":1024}`, false},
+		{buildWords(1980), `"prompt_tokens":2048`, false},
+		{buildWords(2614), `"prompt_tokens":2048,"cache_read_input_tokens":1024`, false},
+		{strings.Repeat("0 1 ", 2000), `"prompt_tokens":2080`, false}, // an estimate of 4 characters a token
+		{english, `"prompt_tokens":12000`, false},
+		{english, `"prompt_tokens":0`, false},
+		{english, `"prompt_tokens":200,"prompt_tokens_details":{"cached_tokens":13800}`, false},
+		{english, `"prompt_tokens":200,"cache_creation_input_tokens":13800`, false},
+		{chinese, `"prompt_tokens":5400`, false},
+		{strings.Repeat("สวัสดีครับวันนี้อากาศดีมาก", 600), `"prompt_tokens":3000`, false},
+		{strings.Repeat("哈", 16000), `"prompt_tokens":2000`, false},
+		{"a" + strings.Repeat(" ", 30000) + strings.Repeat("=", 30000), `"prompt_tokens":700`, false},
 	} {
-		history := PromptHistory{highestCount: 8192} // After the context was lowered, no probe reveals it.
-		var err error
-		wordCount, truncatedCount := 500, 0
-		for ; err == nil && truncatedCount < 20; wordCount += 10 {
-			tokenCount := 2 * wordCount
-			if tokenCount >= test.contextTokens {
-				tokenCount = test.keptTokens
-				truncatedCount++
-			}
-			err = completePrompt(t, adapter, &history, wordCount, tokenCount)
+		err := checkUsage(t, &ContextWindows{}, test.prompt, test.usage)
+		if test.isTruncated {
+			require.ErrorIs(t, err, ErrServerSettings, "%.40s: %s", test.prompt, test.usage)
+			require.ErrorContains(t, err, "truncated the prompt")
+		} else {
+			require.NoError(t, err, "%.40s: %s", test.prompt, test.usage)
 		}
-		require.ErrorIs(t, err, ErrServerSettings, "%+v", test)
-		require.ErrorContains(t, err, "all of the longest prompts")
-		require.Equal(t, test.expectedCount, truncatedCount)
-
-		wordCount -= 10
-		require.Error(t, completePrompt(t, adapter, &history, wordCount, test.keptTokens), "a resume without a fix")
-		require.NoError(t, completePrompt(t, adapter, &history, 300, 600), "a prompt that fits")
-		require.NoError(t, completePrompt(t, adapter, &history, wordCount, 2*wordCount), "a longer context")
-		require.NoError(t, completePrompt(t, adapter, &history, test.keptTokens/2, test.keptTokens))
 	}
 }
 
-func TestBuildResponse_AcceptsEqualTokenCountsThatNoTruncationExplains(t *testing.T) {
-	adapter := newTestAdapter(t, "{{.Agent.Private.diary}}")
-	var equalLengths, fixedCharge PromptHistory
-	equalLengths.updateHighestCount(2048 + probeWordCount) // the result of a probe
-	for index := range 20 {
-		require.NoError(t, completePrompt(t, adapter, &equalLengths, 1020+index%3, 2048))
-		require.NoError(t, completePrompt(t, adapter, &fixedCharge, 100+10*index, 1000))
+func TestBuildResponse_AcceptsAServerThatOmitsCachedTokens(t *testing.T) {
+	const usageFormat = `"prompt_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}`
+	var constantSuffix, constantPrefix ContextWindows
+	for wordCount := 4000; wordCount > 1000; wordCount -= 10 {
+		prompt, count := buildWords(wordCount), wordCount*13/10+80
+		require.NoError(t, checkUsage(t, &constantSuffix, prompt, fmt.Sprintf(usageFormat, 1200, count-1200)))
+		require.NoError(t, checkUsage(t, &ContextWindows{}, prompt, fmt.Sprintf(usageFormat, count-1024, 1024)))
+		prompt, count = buildWords(5000-wordCount), (5000-wordCount)*13/10+80
+		require.NoError(t, checkUsage(t, &constantPrefix, prompt, fmt.Sprintf(usageFormat, count-640, 640)))
 	}
 }
 
-func TestPlateauDetector_RaisesNoAlarmForATokenizerWithNoise(t *testing.T) {
+func TestTrend_RarelySuspectsATokenizerWithNoise(t *testing.T) {
 	const workerCount, callCount = 100, 1000
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, lengthDeviation := range []float64{3, 30, 300} {
 		for _, noiseDeviation := range []float64{1, 5, 15, 60} {
+			lowCount := 0
 			for range workerCount {
-				var history plateauDetector
-				for call := range callCount {
-					length := int64(1500 + float64(call)/10 + lengthDeviation*random.NormFloat64())
+				var trend countTrend
+				for index := range callCount {
+					length := int64(1500 + float64(index)/10 + lengthDeviation*random.NormFloat64())
 					count := int64(1.3*float64(length) + noiseDeviation*random.NormFloat64())
-					if history.addPrompt(length, count) {
-						t.Fatalf("false alarm with the lengths %v", history.lengths)
+					call := sample{length: length, byteCount: 5 * length, prompt: count}
+					if trend.addToPlateau(call) {
+						t.Fatalf("false alarm with the lengths %v", trend.plateau.lengths)
 					}
+					if index > 0 && trend.isDensityLow(call) {
+						lowCount++
+						trend.addConfirmed(call)
+					}
+					trend.addAccepted(call)
 				}
 			}
+			require.Less(t, lowCount, workerCount*callCount/500)
 		}
 	}
 }
 
-// checkUsage returns the error for a prompt of wordCount words whose usage has these counts.
-func checkUsage(history *PromptHistory, wordCount, promptCount, cachedCount int64) error {
-	usage := fmt.Appendf(nil, `{"prompt_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}}`,
-		promptCount, cachedCount)
-	return history.checkCount(parseUsage(usage, nil), tokenBounds{wordCount, 2 * wordCount, wordCount, 0})
-}
-
-func TestPromptHistory_AcceptsAServerThatOmitsCachedTokens(t *testing.T) {
-	var constantSuffix, constantPrefix PromptHistory
-	for wordCount := int64(1000); wordCount < 4000; wordCount++ {
-		tokenCount := wordCount * 13 / 10
-		require.NoError(t, checkUsage(&constantSuffix, wordCount, 1200, tokenCount-1200))
-		require.NoError(t, checkUsage(&constantPrefix, wordCount, tokenCount-640, 640))
-		require.NoError(t, checkUsage(new(PromptHistory), wordCount, tokenCount-1024, 1024))
-	}
-}
-
-func TestPromptHistory_RefusesATruncationDespiteCachedTokens(t *testing.T) {
-	var history PromptHistory
-	require.NoError(t, checkUsage(&history, 1500, 1950, 1792))
-	require.ErrorContains(t, checkUsage(&history, 2614, 2048, 1024), "from at least 2614 tokens")
-
-	var unknownConvention PromptHistory
-	var err error
-	for index := range int64(minPlateauLengthCount) {
-		err = checkUsage(&unknownConvention, 2614+10*index, 2048, 1024+16*index)
-	}
-	require.ErrorContains(t, err, "is 2048 for all of the longest prompts")
-}
-
-func TestPromptHistory_RefusesOneCountForPromptsOfNearlyEqualLength(t *testing.T) {
-	var history, placeholder PromptHistory
-	var err error
+func TestTrend_SuspectsOneCountForPromptsOfNearlyEqualLength(t *testing.T) {
+	var trend, placeholder countTrend
+	var isPlateau bool
 	for index := range int64(minStreakChangeCount + 1) {
-		err = checkUsage(&history, 1800+index%4, 2048, 0)
-		require.NoError(t, checkUsage(&placeholder, 100+10*index, 200, 0))
+		isPlateau = trend.addToPlateau(sample{length: 1800 + index%4, prompt: 2048})
+		require.False(t, placeholder.addToPlateau(sample{length: 100 + 10*index, prompt: 200}))
 	}
-	require.ErrorContains(t, err, "is 2048 for all of the longest prompts")
+	require.True(t, isPlateau)
 }
 
-func TestPromptHistory_AcceptsOneCountForNumbersOfDifferentWidths(t *testing.T) {
-	var history PromptHistory
+func TestBuildResponse_AcceptsOneCountForNumbersOfDifferentWidths(t *testing.T) {
+	var windows ContextWindows
 	for longCount := range 300 {
-		bounds := computeTokenBounds(strings.Repeat("120 ", longCount) + strings.Repeat("45 ", 400-longCount))
-		require.NoError(t, history.checkCount(parseUsage([]byte(`{"prompt_tokens":800}`), nil), bounds))
+		prompt := strings.Repeat("120 ", longCount) + strings.Repeat("45 ", 400-longCount)
+		require.NoError(t, checkUsage(t, &windows, prompt, `"prompt_tokens":800`))
 	}
+}
+
+func TestProbeError_KeepsTheCauseThatARetryQuotes(t *testing.T) {
+	state := probeState{stageSuspected, 999, 1 << 30, 1 << 30, "reply 20: " + strings.Repeat("x", maxCauseBytes)}
+	message := state.buildError(state.stage, state.prompt, state.reply).Error()
+	require.Less(t, len(message), 1<<10)
+	require.Equal(t, state, parseProbeError(message))
 }

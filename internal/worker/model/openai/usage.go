@@ -42,7 +42,7 @@ type tokenCounts struct {
 	cached, cacheWrites *tokenCount
 	// maxPrompt is the reported prompt count plus the cache reads and writes, which a server may omit undetectably.
 	maxPrompt tokenCount
-	// omitsCache is set if the counts show that omission, and for a gateway to Anthropic, whose own API has it.
+	// omitsCache is set if the counts show that omission.
 	omitsCache bool
 }
 
@@ -73,7 +73,8 @@ func parseUsage(usage, timings jsontext.Value) tokenCounts {
 	tokens.cached = cmp.Or(fields.DeepSeekCached, fields.AnthropicCached, fields.Cached, fields.LlamaCached)
 	tokens.cacheWrites = cmp.Or(fields.AnthropicWrites, fields.CacheWrites)
 	tokens.includeCacheTokens(fields.Reasoning)
-	tokens.omitsCache = tokens.Prompt > fields.Prompt || fields.AnthropicCached != nil || fields.AnthropicWrites != nil
+	tokens.omitsCache = tokens.Prompt > fields.Prompt && tokens.Prompt == tokens.maxPrompt &&
+		*cmp.Or(tokens.cached, new(tokenCount)) > 0
 	tokens.includeReasoning(fields.Reasoning)
 	if tokens.Total > 0 || tokens.Prompt > 0 && tokens.Completion > 0 {
 		tokens.Total = max(tokens.Total, tokens.Prompt+tokens.Completion)

@@ -1,0 +1,41 @@
+# Measuring the context instead of guessing it
+
+**Problem.** A reply to a cut prompt is a wrong answer, and only `usage.prompt_tokens` can show it. The [earlier test](bug-mildly-truncated-prompts.md)
+suspected counts near a multiple of 1,000 or 1,024. A model tester showed two ordinary ways past it. Ollama cuts a prompt that is too long to half of its
+context plus 2, which is no higher than counts that the worker has already seen. It also drops the start of a prompt when the reply reaches the context,
+and then reports the whole prompt. Ollama's source and issue tracker confirm both, and that older versions cut to the context, or to one less.
+
+**The facts that a count gives.** Every count is a lower bound of the context, whether or not that prompt was cut. No known server keeps less than half of
+its context, or of what `max_tokens` leaves of it. So a count below half of the highest one is no cut, and a reply fits if prompt plus reply is at most
+the highest one. Nearer to the limit, the worker must know whether the server refuses a long prompt, cuts it to one count, or cuts it to varying counts.
+`window.go` finds that out with padded prompts: one of twice the needed size, a second if that was cut, and then a bisection. What remains doubtful gets
+the exact test, which is the same prompt with one more word for each token of the reply.
+
+| Option, rejected by reasoning | Reason |
+| --- | --- |
+| One probe that exceeds every context | A provider with a context of a million tokens bills it, for each worker. |
+| Ask `/api/ps`, `/props` or `/v1/models` | Each server has its own, a gateway has none, and they name the model's context as often as the slot's. |
+| Trust `context_tokens` | The likely mistake is to declare the model's 128,000 while Ollama runs with 4,096. It is trusted only for prompts above half of it, where a doubled probe would not fit. |
+| Probe within the step's own attempt | Exact budgets and call limits would not count it, and the record's usage would depend on the worker. |
+| Probe only after a doubtful reply | Every call of the first wave would be paid for three times. A worker now predicts the need from the prompt, and calls that end before the probe wait for it. |
+| Probe with `max_tokens: 1` | Some servers cut a prompt to what `max_tokens` leaves, so the probe would measure another limit. A short reply is used only after a refusal, since vLLM refuses a prompt that `max_tokens` would take past the context. |
+| Share the measurements through the coordinator | It saves one probe for each further worker, but needs a protocol, and a way to retract a stale value. |
+
+**Cost.** A mock with a long context got 203 calls for 200 steps whose prompts grew to 3,600 tokens, and 4.5% more prompt tokens. That share falls with
+the length of the run. Sixteen concurrent first calls share one probe. A prompt within 20 tokens of filling the context with its reply can pause the run although it fits.
+
+**Evidence.** `TestCompletion_AcceptsExactlyTheRepliesThatFitInTheContext` grows English, Chinese and JSON prompts past random contexts on two workers, against six
+kinds of server. It ran once with 400 seeds for each kind. Its first runs found three of my mistakes:
+
+- To spare vLLM a refusal, the padding was 16 words shorter than the reply. That let a shift of up to 16 tokens pass.
+- The end of a bisection was taken to mean that the server refuses. A server that halves a prompt until it fits ends it too, with a different count each time.
+- A probe's count plus its cached tokens was accepted as a second reading. For a halved and wholly cached prompt, that sum is exactly the true length.
+
+**A context that is lowered during the run** makes the measurements stale. A refused or lost connection therefore resets them, except for the size of a probe that
+got no answer, which could otherwise crash a server again and again. Behind a proxy no such sign exists. There, a count that is low for the prompt's length, or that stops
+growing, starts the exact test. With words as the only measure, a cut of 10% passed in a mock whose sentences differ in word length, so bytes are a second measure.
+
+**Remaining.** A cut that is smaller than the noise of those predictions passes, as does a shift during the reply. Prompts that grow past a lowered context
+by 10 tokens a step had 5 such replies accepted (`TestCompletion_AcceptsNoCutAtALoweredContext`, expected to fail). Only a probe after every call, or the server's
+tokenizer, could tell the first of them from a whole prompt, and the former doubles the bill. A server that drops whole blocks, as llama.cpp once did, passes the exact test, since
+padding raises its count. Only the word count and the prediction reveal it. Contexts under 1,024 tokens need `context_tokens` for a shift to be noticed.
