@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -21,6 +22,8 @@ const (
 	noticeInterval    = 30 * time.Second
 	barWidth          = 12
 	eraseLine         = "\r\x1b[K"
+	// A longer time without a save is a stall, unless it recurs. The dashboard has the same rule.
+	minStallDuration = 5 * time.Second
 	// maxEstimate keeps an ETA within the range of time.Duration.
 	maxEstimate = 10_000 * time.Hour
 )
@@ -38,7 +41,10 @@ func newProgressSample(now time.Time, status *api.RunStatus) progressSample {
 type progressMeter struct {
 	first      progressSample
 	lastChange progressSample   // the first sample with the latest count
-	window     []progressSample // covers at least the last rateWindow; never empty
+	window     []progressSample // covers the last rateWindow, but no stall that has ended; never empty
+	// lastGap is the latest long time without a save, which ended at lastGapEnd.
+	lastGap    time.Duration
+	lastGapEnd time.Time
 	latest     *api.RunStatus
 	// The sums over all samples.
 	busySlotSum, slotSum int64
@@ -55,10 +61,11 @@ func newProgressMeter(now time.Time, status *api.RunStatus) progressMeter {
 
 func (meter *progressMeter) addSample(now time.Time, status *api.RunStatus) {
 	sample := newProgressSample(now, status)
-	meter.latest, meter.window = status, append(meter.window, sample)
 	if status.SavedSteps != meter.lastChange.savedSteps {
+		meter.excludeStall()
 		meter.lastChange = sample
 	}
+	meter.latest, meter.window = status, append(meter.window, sample)
 	for now.Sub(meter.window[1].time) >= rateWindow {
 		meter.window = meter.window[1:]
 	}
@@ -66,6 +73,26 @@ func (meter *progressMeter) addSample(now time.Time, status *api.RunStatus) {
 		meter.busySlotSum += int64(status.Activity.BusySlotCount)
 		meter.slotSum += int64(status.Activity.SlotCount)
 		meter.bottlenecks[status.Activity.Bottleneck]++
+	}
+}
+
+// getGap returns the time for which no step has been saved, and whether that is a stall rather than the run's pace.
+func (meter *progressMeter) getGap() (gap time.Duration, isLong, isStall bool) {
+	_, gap = meter.measureSince(meter.lastChange)
+	activity := cmp.Or(meter.latest.Activity, &api.Activity{})
+	isLong = gap > minStallDuration && gap.Seconds() > 3*activity.MeanCallSeconds
+	recurs := meter.lastChange.time.Sub(meter.lastGapEnd) < rateWindow && gap < 3*meter.lastGap
+	return gap, isLong, isLong && !recurs
+}
+
+// excludeStall precedes a sample with a new save.
+func (meter *progressMeter) excludeStall() {
+	gap, isLong, isStall := meter.getGap()
+	if isLong {
+		meter.lastGap, meter.lastGapEnd = gap, meter.window[len(meter.window)-1].time
+	}
+	if isStall {
+		meter.window = meter.window[len(meter.window)-1:]
 	}
 }
 
@@ -92,7 +119,9 @@ func (meter *progressMeter) formatLine() string {
 	status := meter.latest
 	stepsPerSecond, _ := meter.measureSince(meter.window[0])
 	estimate, slots := "?", "?"
-	if seconds := meter.estimateRemainingSeconds(); stepsPerSecond > 0 && seconds < maxEstimate.Seconds() {
+	_, _, isStalled := meter.getGap()
+	seconds := meter.estimateRemainingSeconds()
+	if !isStalled && stepsPerSecond > 0 && seconds < maxEstimate.Seconds() {
 		estimate = formatDuration(time.Duration(seconds+0.5) * time.Second)
 	}
 	if status.Activity != nil {

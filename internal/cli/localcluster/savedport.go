@@ -11,17 +11,14 @@ import (
 // portName is the file that holds the port last chosen for the first server.
 const portName = "dashboard-port"
 
-// reserveFirstServer reserves config.Listen. For port 0 it prefers the directory's previous port, so
-// that an open dashboard continues when a run is resumed.
+// reserveFirstServer reserves config.Listen. For port 0 it prefers the directory's previous port, however
+// that was chosen, so that an open dashboard continues when a run is resumed.
 func (cluster *Cluster) reserveFirstServer() (endpoint, error) {
 	address := cmp.Or(cluster.config.Listen, freeLoopbackAddress)
 	host, port, _ := net.SplitHostPort(address) // reserve reports an invalid address
-	if port != "0" {
-		return cluster.ports.reserve(address)
-	}
 	path := filepath.Join(cluster.directory.path, portName)
 	content, _ := os.ReadFile(path) // a missing or damaged file is replaced
-	if savedPort, err := strconv.ParseUint(string(content), 10, 16); err == nil && savedPort > 0 {
+	if savedPort, err := strconv.ParseUint(string(content), 10, 16); err == nil && savedPort > 0 && port == "0" {
 		if reserved, err := cluster.ports.reserve(net.JoinHostPort(host, string(content))); err == nil {
 			return reserved, nil
 		}

@@ -21,4 +21,10 @@ func TestTheFirstServerKeepsItsPortUnlessThatIsTaken(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	require.NotEqual(t, address, chooseAddress())
+
+	listener.Close()
+	cluster.config.Listen = address
+	require.Equal(t, address, chooseAddress())
+	cluster.config.Listen = ""
+	require.Equal(t, address, chooseAddress())
 }

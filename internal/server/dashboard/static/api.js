@@ -1,6 +1,6 @@
 // Requests to the server that served the page.
 
-import { acceptChallenge, buildAuthorization, maxChallengeCount } from "./credentials.js";
+import { acceptChallenge, buildAuthorization, hasToken, maxChallengeCount } from "./credentials.js";
 
 const requestTimeoutMilliseconds = 15_000;
 
@@ -64,7 +64,8 @@ export async function fetchText(path) {
     unavailable: /belongs to cluster/.test(message) && !response.headers.has("Outstep-Cluster") ?
       `${location.host} now serves another cluster; reload the page to see it` :
       `${location.host} cannot reach the rest of the cluster, or is overloaded`,
-    unauthenticated: authorization ? "The server refused this token" : "",
+    unauthenticated: hasToken() ? "The server refused this token" :
+      authorization ? "The server has restarted, and this page has not kept the token" : "",
   };
   throw Object.assign(new Error(messages[code] ?? message, { cause: message }), { code });
 }

@@ -20,11 +20,16 @@ function describeTolerance(failureCount, replicaCount) {
     createText(2 * failureCount + 1 < replicaCount ? "degraded" : "healthy", formatQuantity(failureCount, "failure"));
 }
 
-/** The header names the first problem, so that it is visible in a window of any size. */
+/** Names every server that is down, or else the first problem, so that it is visible in a window of any size. */
+function summarizeProblems(problems, servers) {
+  const downIDs = servers.filter(({ up, state }) => !up && state === "active").map(({ id }) => String(id));
+  return downIDs.length > 1 ? `servers ${new Intl.ListFormat("en-US").format(downIDs)} are down` : problems[0];
+}
+
 export function renderCluster({ status, problems, servers: allServers, shards, replica_count: replicaCount }) {
   const servers = allServers.filter(({ state }) => state !== "removed");
   updateChildren("cluster-state",
-    createText(`badge ${classesByStatus[status]}`, problems[0] ?? `${servers.length} servers ready`));
+    createText(`badge ${classesByStatus[status]}`, summarizeProblems(problems, servers) ?? `${servers.length} servers ready`));
   updateChildren("replicas",
     createTable(["Id", "Address", "State", "Free disk"], servers.map((server) => [
       server.zone ? `${server.id} (${server.zone})` : String(server.id), server.address, describeServer(server),

@@ -15,6 +15,11 @@ export function isLocal({ hostname }) {
   return /^(localhost|127(\.\d+){3}|0\.0\.0\.0|\[::1?\])$/.test(hostname);
 }
 
+/** After a reload, a page that signs has only its last signature, which a restarted server refuses. */
+export function hasToken() {
+  return Boolean(token);
+}
+
 /** Keeps the token at most until the tab closes. */
 export function storeToken(text) {
   token = text.trim();

@@ -9,6 +9,8 @@ import { view } from "./view.js";
 import { countPendingNeighbors, findNeighbors, loadAgentIDs, loadFrame, loadRules } from "./world.js";
 
 const neighborPageSize = 200;
+// More neighbors than this get a taller list.
+const maxSparseNeighborCount = 6;
 // Laying out a value of 1 MiB at every step would freeze the page.
 const maxValueLength = 20_000;
 const valueKeys = ["output", "public", "private", "room", "follows", "counters", "inbox", "send"];
@@ -140,6 +142,9 @@ export class Inspector {
       record ? `step ${formatCount(step)} at (${record.x}, ${record.y})` : `has not reached step ${formatCount(step)}`,
       this.#outputs.findEntry(step)?.idle && " · idle");
     this.#outputs.renderEntries(this.#run, step, isLatest);
+    // The list shrinks only for another agent, so that what is below it does not move at every step.
+    const { classList } = getElement("neighbors");
+    classList.toggle("crowd", neighbors.length > maxSparseNeighborCount || !isNewAgent && classList.contains("crowd"));
     renderNeighbors(this.#details, this.#run, this.#listedNeighborCount);
     getElement("next-step").hidden = !isLatest || !isActive(this.#run);
     updateChildren("chain", ...(chain?.map(createStepRow) ?? [createText("muted", "Unknown.")]));

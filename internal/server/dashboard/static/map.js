@@ -24,6 +24,8 @@ export class WorldMap {
   #zoom = 1;
   // The point at the center of the canvas, as fractions of the world's size.
   #center = { x: 0.5, y: 0.5 };
+  // Whether the camera is that of the URL, which the first highlight then leaves alone.
+  #isCameraRestored = false;
 
   /** onPick receives the index, in id order, of a clicked agent. */
   constructor(onPick) {
@@ -52,6 +54,8 @@ export class WorldMap {
       this.#zoomView(2 ** (-event.deltaY / 400), event.offsetX - canvas.clientWidth / 2, event.offsetY - canvas.clientHeight / 2);
     }, { passive: false });
     this.#connectControls(onPick);
+    this.#restoreCamera();
+    addEventListener("popstate", () => this.#restoreCamera());
     new ResizeObserver(() => this.#drawFrame()).observe(canvas);
   }
 
@@ -95,6 +99,17 @@ export class WorldMap {
     });
   }
 
+  #restoreCamera() {
+    const { zoom, x, y } = view.camera ?? { zoom: 1, x: 0.5, y: 0.5 };
+    [this.#zoom, this.#center, this.#isCameraRestored] = [clampZoom(zoom), { x, y }, view.camera !== null && view.agentID !== null];
+    this.#drawFrame();
+  }
+
+  #saveCamera() {
+    const round = (value) => Number(value.toPrecision(9));
+    updateView({ camera: this.#zoom > 1 ? { zoom: round(this.#zoom), x: round(this.#center.x), y: round(this.#center.y) } : null });
+  }
+
   /** frame is a result of loadFrame. */
   showFrame(world, frame) {
     this.#world = world;
@@ -106,11 +121,14 @@ export class WorldMap {
   highlightAgent(highlight) {
     const previous = this.#highlight;
     this.#highlight = highlight;
-    if (highlight && !previous && view.isFollowing) {
+    const mayMove = highlight && !this.#isCameraRestored;
+    this.#isCameraRestored &&= !highlight;
+    if (mayMove && !previous && view.isFollowing) {
       this.#zoomToRadius();
     }
-    if (highlight && highlight.index !== previous?.index && !this.#isVisible(highlight.index)) {
+    if (mayMove && highlight.index !== previous?.index && !this.#isVisible(highlight.index)) {
       this.#centerAgent(highlight.index);
+      this.#saveCamera();
     }
     if (highlight || previous) {
       this.#drawFrame();
@@ -133,6 +151,7 @@ export class WorldMap {
     const canvasSize = Math.min(this.#canvas.clientWidth, this.#canvas.clientHeight);
     const scale = canvasSize / (followedRadiusCount * Math.max(1, this.#highlight.rules.radius));
     this.#zoom = clampZoom(this.#zoom * scale / this.#getTransform().scale);
+    this.#saveCamera();
   }
 
   #panView(pixelsX, pixelsY) {
@@ -161,6 +180,7 @@ export class WorldMap {
       x: clampFraction(this.#center.x + pixelsX / scale / this.#world.width),
       y: clampFraction(this.#center.y + pixelsY / scale / this.#world.height),
     };
+    this.#saveCamera();
     this.#drawFrame();
   }
 

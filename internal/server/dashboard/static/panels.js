@@ -9,7 +9,7 @@ const maxResponseSampleBytes = 4096;
 const classesByCondition = { running: "healthy", completed: "finished", canceled: "failed", unknown: "failed" };
 const bottleneckDetails = {
   slots: "steps wait for a worker",
-  backend: "the model service is full",
+  backend: "the model service takes no more calls",
   limit: "set in the scenario",
   dependencies: "agents wait for each other",
   outstep: "scheduling or saving",
@@ -108,7 +108,8 @@ function renderFigures(run, activity, throughput) {
     ["Saved steps/s", formatIfFinite(formatAmount, throughput?.getStepsPerSecond()), formatQuantity(run.agent_count, "agent")],
     ["Slot use", slotCount ? formatPercent(busyCount / slotCount) : absent,
       slotCount ? `${formatCount(busyCount)} of ${formatCount(slotCount)}, ${formatQuantity(workerCount, "worker")}, all runs` : ""],
-    ["Bottleneck", bottleneck || absent, bottleneckDetails[bottleneck] ?? ""],
+    ["Bottleneck", bottleneck || absent,
+      bottleneck === "backend" && activity.current_failure ? "calls to the model service fail" : bottleneckDetails[bottleneck] ?? ""],
     ["World step", `${formatCount(run.min_step)} of ${formatCount(run.steps)}`,
       run.pause_step > run.min_step ? `pauses at ${formatCount(run.pause_step)}` : `skew ${run.max_step - run.min_step} of at most ${run.max_skew}`],
     ["Time left", formatIfFinite(formatDuration, remainingSeconds), throughput ? "at the last minute's rate" : ""],
@@ -130,12 +131,29 @@ export function createAgentButton(id, key) {
 // The causes nearby and max_skew are what the phases blocked and throttled normally mean.
 const causeLabels = { followed: " by an agent that it follows", traveler: " by a traveler", lookahead: " by lookahead" };
 
+// When the first attempt at each recently shown step began, as Date.now(), from the least recently shown.
+const startTimes = new Map();
+const maxStartTimeCount = 1000;
+
+/** A failover restarts the server's count, although the call goes on. */
+function getAgeSeconds({ agent_id: id, step, age_seconds: ageSeconds }) {
+  if (!(ageSeconds > 0)) {
+    return 0;
+  }
+  const key = `${step} ${id}`;
+  const startTime = Math.min(startTimes.get(key) ?? Infinity, Date.now() - 1000 * ageSeconds);
+  startTimes.delete(startTimes.has(key) || startTimes.size < maxStartTimeCount ? key : startTimes.keys().next().value);
+  startTimes.set(key, startTime);
+  return (Date.now() - startTime) / 1000;
+}
+
 /** The id has a line of its own and wraps, because ids may differ in any part. */
 export function createStepRow(step) {
+  const ageSeconds = getAgeSeconds(step);
   const phase = `step ${formatCount(step.step)} · ${step.phase}${causeLabels[step.cause] ?? ""}${step.worker && ` on ${step.worker}`}`;
   return createElement("div", { className: "step", key: step.agent_id },
     createAgentButton(step.agent_id),
-    createText("age", step.age_seconds > 0 && formatDuration(step.age_seconds)),
+    createText("age", ageSeconds > 0 && formatDuration(ageSeconds)),
     createElement("small", { className: "muted" }, escapeControlCharacters(phase),
       step.failure_count > 0 && createText("degraded", ` · ${step.failure_count} failed`)));
 }

@@ -6,14 +6,19 @@ import { formatAmount, formatDuration } from "./format.js";
 const chartSeconds = 180;
 const rateSeconds = 15;
 const estimateSeconds = 60;
+// A longer time without a save is a stall, unless it recurs. progressMeter in the command has the same rule.
+const minStallSeconds = 5;
 
 const computeRate = (earlier, later, counter) =>
   (later[counter] - earlier[counter]) / (later.seconds - earlier.seconds);
 
 export class ThroughputChart {
   #samples = [];
-  // The time of the latest sample of a run that was not advancing. No rate covers earlier ones.
+  // The time of the latest sample of a run that was not advancing, or was stalled. No rate covers earlier ones.
   #startSeconds = 0;
+  // The time of the first sample with the latest count, and the latest long time without a save.
+  #changeSeconds = 0;
+  #lastGap = null;
   #hasOutage = false;
 
   /** The next sample discards the earlier ones, because the throughput between them is unknown. */
@@ -23,6 +28,10 @@ export class ThroughputChart {
 
   addSample(run, isAdvancing) {
     const seconds = performance.now() / 1000;
+    if (this.#samples.at(-1)?.savedSteps !== run.saved_steps) {
+      this.#excludeStall(this.#samples.at(-1)?.seconds ?? 0, run.activity?.mean_call_seconds ?? 0);
+      this.#changeSeconds = seconds;
+    }
     this.#samples = this.#hasOutage ? [] : this.#samples.filter((sample) => sample.seconds >= seconds - chartSeconds);
     this.#hasOutage = false;
     this.#samples.push({ seconds, savedSteps: run.saved_steps, savedCalls: run.saved_steps - run.idle_steps - (run.reused_steps ?? 0) });
@@ -34,6 +43,17 @@ export class ThroughputChart {
     } else {
       ["throughput-line", "throughput-area"].forEach((id) => getElement(id).removeAttribute("points"));
       updateChildren("throughput-note");
+    }
+  }
+
+  /** endSeconds is the time of the last sample before a save. */
+  #excludeStall(endSeconds, meanCallSeconds) {
+    const gapSeconds = endSeconds - this.#changeSeconds;
+    if (gapSeconds > Math.max(minStallSeconds, 3 * meanCallSeconds)) {
+      const last = this.#lastGap;
+      const recurs = last && this.#changeSeconds - last.endSeconds < estimateSeconds && gapSeconds < 3 * last.gapSeconds;
+      this.#startSeconds = recurs ? this.#startSeconds : Math.max(this.#startSeconds, endSeconds);
+      this.#lastGap = { gapSeconds, endSeconds };
     }
   }
 

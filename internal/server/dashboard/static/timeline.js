@@ -11,6 +11,8 @@ const maxPositionsPerSecond = 20_000;
 // Faster playback omits steps.
 const maxFramesPerSecond = 10;
 const retryDelayMilliseconds = 1000;
+// A frame that takes longer is announced.
+const loadingNoticeMilliseconds = 400;
 
 export class Timeline {
   #slider = getElement("slider");
@@ -23,6 +25,9 @@ export class Timeline {
   #frameRun = null;
   #frameTime = 0;
   #hasFailed = false;
+  #isLoadingSlowly = false;
+  // Whether the step field has text that the user has not committed.
+  #isEditingStep = false;
   // Identifies the current playback loop; null while stopped.
   #playback = null;
   #refreshFrame = coalesceCalls(() => this.#loadFrame());
@@ -31,7 +36,10 @@ export class Timeline {
   constructor(onFrame) {
     this.#onFrame = onFrame;
     this.#slider.oninput = () => this.stopAtStep(this.#slider.valueAsNumber);
+    this.#stepField.oninput = () => (this.#isEditingStep = true);
+    this.#stepField.onblur = () => (this.#isEditingStep = false);
     this.#stepField.onchange = () => {
+      this.#isEditingStep = false;
       const step = this.#stepField.value === "" ? null : this.#clampStep(Math.round(this.#stepField.valueAsNumber));
       this.#stepField.value = step ?? "";
       this.stopAtStep(step);
@@ -115,8 +123,13 @@ export class Timeline {
     if (!run || !this.#needsFrame(step)) {
       return;
     }
+    const timer = setTimeout(() => {
+      this.#isLoadingSlowly = step !== this.#frame?.step; // A refresh of the live map needs no notice.
+      this.#renderLabel();
+    }, loadingNoticeMilliseconds);
     const frame = await loadFrame(run, step).catch(() => null);
-    this.#hasFailed = !frame;
+    clearTimeout(timer);
+    [this.#hasFailed, this.#isLoadingSlowly] = [!frame, false];
     if (frame) {
       [this.#frame, this.#frameRun, this.#frameTime] = [frame, run, requestTime];
       renderClocks(frame);
@@ -129,14 +142,16 @@ export class Timeline {
     const { first_step: firstStep = 0, min_step: minStep = 0 } = this.#run ?? {};
     Object.assign(this.#slider, { min: firstStep, max: minStep, value: view.step ?? minStep });
     getElement("live").ariaPressed = view.step === null;
-    if (document.activeElement !== this.#stepField) {
+    // An assignment drops the text selection, even of an equal value.
+    if (!this.#isEditingStep && this.#stepField.value !== String(view.step ?? "")) {
       this.#stepField.value = view.step ?? "";
     }
   }
 
   #renderLabel() {
     updateChildren("map-label",
-      createText("failed", this.#hasFailed && "Out of date. "), this.#frame && this.#describeFrame(this.#frame));
+      createText("failed", this.#hasFailed && "Out of date. "), createText("degraded", this.#isLoadingSlowly && "Loading… "),
+      this.#frame && this.#describeFrame(this.#frame));
   }
 
   #describeFrame({ lowestClock, highestClock, agentsByLead, clocks }) {

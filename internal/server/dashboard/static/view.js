@@ -3,7 +3,7 @@
 // Browsers limit the rate of history updates, and playback would exceed it.
 const urlDelayMilliseconds = 350;
 
-/** runID and agentID may be null. step is null for the latest state. Only updateView changes it. */
+/** runID and agentID may be null. step is null for the latest state, and camera for the whole world. Only updateView changes it. */
 export const view = parseURL();
 
 const listeners = [];
@@ -16,11 +16,21 @@ function parseURL() {
     agentID: parameters.get("agent") || null,
     step: /^\d+$/.test(parameters.get("step")) ? Number(parameters.get("step")) : null,
     isFollowing: parameters.has("follow"),
+    camera: parseCamera(parameters),
   };
 }
 
+/** The center is in fractions of the world's size. */
+function parseCamera(parameters) {
+  const [zoom, x, y] = [parameters.get("zoom"), ...parameters.get("center")?.split(",") ?? []].map(Number);
+  return zoom > 1 && [x, y].every((fraction) => fraction >= 0 && fraction <= 1) ? { zoom, x, y } : null;
+}
+
 function formatURL() {
-  const parameters = { run: view.runID, agent: view.agentID, step: view.step, follow: view.isFollowing ? 1 : null };
+  const parameters = {
+    run: view.runID, agent: view.agentID, step: view.step, follow: view.isFollowing ? 1 : null,
+    zoom: view.camera && view.camera.zoom, center: view.camera && `${view.camera.x},${view.camera.y}`,
+  };
   return `?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== null))}`;
 }
 
