@@ -9,7 +9,7 @@ import (
 	"outstep/test/fixtures/certificates"
 )
 
-func TestCAFileIsReadOnlyAtStartup(t *testing.T) {
+func TestAMissingCAFileDoesNotAffectLaterConnections(t *testing.T) {
 	var flags securityFlags
 	flags.security.CAFile, _ = certificates.WriteCertificate(t)
 	security, err := flags.loadSecurity()

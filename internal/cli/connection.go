@@ -105,7 +105,7 @@ func (flags *connectionFlags) useConnection(ctx context.Context, use func(contex
 	}
 	defer attachment.Close(getAbortContext(ctx))
 	opened := connection{generatedToken: attachment.GeneratedToken}
-	security.Token = cmp.Or(opened.generatedToken, security.Token)
+	security.OverrideToken(opened.generatedToken)
 	if attachment.Cluster != nil {
 		ctx, opened.isTemporary = attachment.Cluster.WatchFailure(ctx), true
 	}

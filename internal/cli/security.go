@@ -39,15 +39,8 @@ func (flags *securityFlags) loadSecurity() (transport.Security, error) {
 	if flags.tokenFile == "" {
 		return security, nil
 	}
-	content, err := os.ReadFile(flags.tokenFile)
-	if err != nil {
-		return security, newInputError("--token-file: %w", err)
-	}
-	security.Token = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
-	if security.Token == "" {
-		return security, newInputError("--token-file: %s is empty", flags.tokenFile)
-	}
-	return security, nil
+	err := security.WatchTokenFile(flags.tokenFile)
+	return security, err
 }
 
 // checkListener fails as a child server with these flags would, but before anything has started.

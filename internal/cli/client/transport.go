@@ -1,9 +1,11 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"time"
 
@@ -19,14 +21,20 @@ func newTransport(
 	httpTransport = &http.Transport{
 		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
 	}
+	if err := security.LoadCAFile(); err != nil {
+		return "", nil, err
+	}
+	var tlsConfig *tls.Config
 	for _, server := range servers {
-		httpTransport.TLSClientConfig, err = security.GetClientTLS(server)
-		if err != nil {
+		if tlsConfig, err = security.GetClientTLS(server); err != nil {
 			return "", nil, err
 		}
 	}
-	if httpTransport.TLSClientConfig == nil {
+	if tlsConfig == nil {
 		return "http", httpTransport, nil
+	}
+	httpTransport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		return (&tls.Dialer{Config: security.BuildClientTLS()}).DialContext(ctx, network, address)
 	}
 	return "https", httpTransport, nil
 }

@@ -2,9 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"strconv"
 )
@@ -60,10 +57,6 @@ func DialRemovedServer(address string, security Security, nodeID uint64) (*Conne
 // restrictToRemoval replaces the token with one that is derived from it. A removed server's address may have passed to
 // another owner, who must not receive the cluster's token. No member accepts the derived one, since none has nodeID.
 func (security Security) restrictToRemoval(nodeID uint64) Security {
-	if security.Token != "" {
-		digest := hmac.New(sha256.New, []byte(security.Token))
-		fmt.Fprintf(digest, "removal of node %d", nodeID)
-		security.Token = hex.EncodeToString(digest.Sum(nil))
-	}
+	security.tokenScope = fmt.Sprintf("removal of node %d", nodeID)
 	return security
 }

@@ -56,13 +56,16 @@ type socketOpener func(context.Context) (net.Conn, error)
 func newConnection(
 	address string, security Security, protocol Protocol, getClusterID func() uint64, openSocket socketOpener,
 ) (*Connection, error) {
+	if err := security.LoadCAFile(); err != nil {
+		return nil, err
+	}
 	tlsConfig, err := security.GetClientTLS(address)
 	if err != nil {
 		return nil, err
 	}
 	encryption := insecure.NewCredentials()
 	if tlsConfig != nil {
-		encryption = credentials.NewTLS(tlsConfig)
+		encryption = currentTLS{credentials.NewTLS(tlsConfig), security}
 	}
 	socketCount := SocketsPerWorker
 	if protocol == PeerProtocol {
@@ -71,14 +74,11 @@ func newConnection(
 	connection, clientID := &Connection{}, rand.Text()
 	for class := range socketCount {
 		headers := map[string]string{protocolKey: string(protocol), clientKey: clientID, classKey: strconv.Itoa(class)}
-		if security.Token != "" {
-			headers[authorizationKey] = security.GetAuthorization()
-		}
 		// A server with a token relays requests that require one, so it requires one too.
 		if security.RequireServerToken || protocol == PeerProtocol && security.Token != "" {
 			headers[requireTokenKey] = "true"
 		}
-		channel, err := newChannel(address, encryption, requestHeaders{headers, getClusterID}, openSocket)
+		channel, err := newChannel(address, encryption, requestHeaders{headers, security, getClusterID}, openSocket)
 		if err != nil {
 			connection.Close()
 			return nil, err
@@ -116,14 +116,32 @@ func newChannel(
 	return created, err
 }
 
+// currentTLS verifies each server with the certificates that the CA file has at that time.
+type currentTLS struct {
+	credentials.TransportCredentials
+	security Security
+}
+
+func (current currentTLS) ClientHandshake(
+	ctx context.Context, authority string, socket net.Conn,
+) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(current.security.BuildClientTLS()).ClientHandshake(ctx, authority, socket)
+}
+
+func (current currentTLS) Clone() credentials.TransportCredentials { return current }
+
 // requestHeaders implements credentials.PerRPCCredentials.
 type requestHeaders struct {
 	constants    map[string]string
+	security     Security
 	getClusterID func() uint64
 }
 
 func (headers requestHeaders) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
 	values := maps.Clone(headers.constants)
+	if authorization := headers.security.GetAuthorization(); authorization != "" {
+		values[authorizationKey] = authorization
+	}
 	if ctx.Value(anyClusterKey{}) == nil {
 		values[ClusterKey] = FormatClusterID(headers.getClusterID())
 	}

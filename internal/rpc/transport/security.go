@@ -3,27 +3,30 @@
 package transport
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"strings"
+
+	"outstep/internal/watchedfile"
 )
 
 // Security holds a process's credentials. The zero value suffices on loopback.
 type Security struct {
 	// Token is the cluster's shared secret. A server that has one requires it on loopback too.
 	Token string
+	// fileTokens, unless nil, supersedes the value of Token.
+	fileTokens *watchedfile.Value[[]string]
+	// tokenScope, unless empty, replaces each token with one that is derived from both.
+	tokenScope string
 	// CertFile and KeyFile are a server's PEM certificate chain and private key.
 	CertFile, KeyFile string
 	// CAFile holds the PEM certificates that verify servers. Outgoing connections use TLS
 	// if CAFile or CertFile is set; with only CertFile, the system's roots apply.
 	CAFile string
-	roots  *x509.CertPool
+	roots  *watchedfile.Value[*x509.CertPool]
 	// AllowPlaintext permits unencrypted connections that carry Token off loopback.
 	AllowPlaintext bool
 	// RequireServerToken makes a server without a token refuse this client's gRPC requests, which it would
@@ -47,32 +50,13 @@ func IsLoopback(address string) bool {
 	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
-// GetAuthorization returns the value of the Authorization header to send, or "" without a token.
-func (security Security) GetAuthorization() string {
-	if security.Token == "" {
-		return ""
-	}
-	return "Bearer " + security.Token
-}
-
-// IsAuthorized reports whether a request with this Authorization header may proceed.
-func (security Security) IsAuthorized(authorization string) bool {
-	if security.Token == "" {
-		return true
-	}
-	scheme, token, _ := strings.Cut(authorization, " ")
-	// Comparing digests reveals neither the token's content nor its length through timing.
-	expected, actual := sha256.Sum256([]byte(security.Token)), sha256.Sum256([]byte(token))
-	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(expected[:], actual[:]) == 1
-}
-
 func (security Security) validate(address string) error {
 	_, port, err := net.SplitHostPort(address)
 	if err != nil || port == "" || strings.Trim(port, "0123456789") != "" {
 		return newConfigError("address %q must have the form HOST:PORT", address)
 	}
-	if strings.ContainsFunc(security.Token, func(character rune) bool { return character <= ' ' || character > '~' }) {
-		return newConfigError("the token must consist of printable ASCII characters without spaces")
+	if isInvalidToken(security.Token) {
+		return newConfigError("%w", errInvalidToken)
 	}
 	if (security.CertFile == "") != (security.KeyFile == "") {
 		return newConfigError("--tls-cert and --tls-key must be given together")
@@ -80,7 +64,7 @@ func (security Security) validate(address string) error {
 	return nil
 }
 
-// GetClientTLS returns the configuration for connecting to address, or nil for
+// GetClientTLS returns the current configuration for connecting to address, or nil for
 // plaintext. It fails if the token would travel unencrypted without permission.
 func (security Security) GetClientTLS(address string) (*tls.Config, error) {
 	if err := security.validate(address); err != nil {
@@ -96,23 +80,33 @@ func (security Security) GetClientTLS(address string) (*tls.Config, error) {
 	if err := security.LoadCAFile(); err != nil {
 		return nil, err
 	}
-	return &tls.Config{RootCAs: security.roots}, nil
+	return security.BuildClientTLS(), nil
 }
 
-// LoadCAFile reads CAFile unless it has been read, so that no later connection depends on the file.
-func (security *Security) LoadCAFile() error {
+// BuildClientTLS returns the configuration for one new connection. It requires LoadCAFile.
+func (security Security) BuildClientTLS() *tls.Config {
+	if security.roots == nil {
+		return &tls.Config{}
+	}
+	return &tls.Config{RootCAs: security.roots.Get()}
+}
+
+// LoadCAFile begins to follow CAFile unless it does already. No later connection waits for the file.
+func (security *Security) LoadCAFile() (err error) {
 	if security.CAFile == "" || security.roots != nil {
 		return nil
 	}
-	certificates, err := os.ReadFile(security.CAFile)
+	path := security.CAFile
+	security.roots, err = watchedfile.Load(func(contents ...[]byte) (*x509.CertPool, error) {
+		roots := x509.NewCertPool()
+		if !roots.AppendCertsFromPEM(contents[0]) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", path)
+		}
+		return roots, nil
+	}, path)
 	if err != nil {
 		return newConfigError("--tls-ca: %w", err)
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(certificates) {
-		return newConfigError("--tls-ca: %s holds no PEM certificate", security.CAFile)
-	}
-	security.roots = roots
 	return nil
 }
 
@@ -137,10 +131,15 @@ func (security Security) getServerTLS(address string) (*tls.Config, error) {
 		}
 		return nil, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(security.CertFile, security.KeyFile)
+	certificate, err := watchedfile.Load(func(contents ...[]byte) (tls.Certificate, error) {
+		return tls.X509KeyPair(contents[0], contents[1])
+	}, security.CertFile, security.KeyFile)
 	if err != nil {
 		return nil, newConfigError("--tls-cert and --tls-key: %w", err)
 	}
 	// HTTP clients offer both protocols and get the first; gRPC offers only h2.
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1", "h2"}}, nil
+	return &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return new(certificate.Get()), nil },
+		NextProtos:     []string{"http/1.1", "h2"},
+	}, nil
 }

@@ -37,12 +37,14 @@ func IsAuthorized(security transport.Security, request *http.Request) bool {
 	if !isSigned || request.Method != http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/") {
 		return false
 	}
-	digest := hmac.New(sha256.New, []byte(security.Token))
-	fmt.Fprint(digest, "dashboard ", formatChallenge(request))
-	expected := base64.StdEncoding.AppendEncode(nil, digest.Sum(nil))
-	for signature := range strings.SplitSeq(signatures, ",") {
-		if hmac.Equal([]byte(signature), expected) {
-			return true
+	for _, token := range security.ListTokens() {
+		digest := hmac.New(sha256.New, []byte(token))
+		fmt.Fprint(digest, "dashboard ", formatChallenge(request))
+		expected := base64.StdEncoding.AppendEncode(nil, digest.Sum(nil))
+		for signature := range strings.SplitSeq(signatures, ",") {
+			if hmac.Equal([]byte(signature), expected) {
+				return true
+			}
 		}
 	}
 	return false
