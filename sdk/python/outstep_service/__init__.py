@@ -4,8 +4,8 @@ A step may depend only on its request. It must keep no mutable state, and must n
 snapshots or records of its own run: a fork with `reuse` would then diverge without an error.
 """
 
+from ._attempt import Attempt, get_attempt, raise_if_canceled, report_usage
 from ._command import serve_steps
-from ._execution import raise_if_canceled
 from ._protocol import (
     Agent,
     Idle,
@@ -21,6 +21,7 @@ from ._protocol import (
 
 __all__ = [
     "Agent",
+    "Attempt",
     "Idle",
     "Message",
     "Neighbor",
@@ -30,6 +31,8 @@ __all__ = [
     "StepFunction",
     "TemporaryError",
     "create_random",
+    "get_attempt",
     "raise_if_canceled",
+    "report_usage",
     "serve_steps",
 ]

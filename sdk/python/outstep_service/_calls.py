@@ -6,9 +6,10 @@ from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
 
+from ._attempt import CallState
 from ._capacity import Capacity
 from ._claims import Claims
-from ._execution import Cancellation, Reply, StepExecutor, create_error_reply
+from ._execution import Reply, StepExecutor, create_error_reply
 from ._http import Connection
 from ._settings import Settings
 
@@ -26,7 +27,7 @@ class Call:
     key: bytes | None
     task: asyncio.Task[Any]  # of the first attempt, which outlives its connection
     start_time: float
-    cancellation: Cancellation
+    state: CallState
     connected_attempt_count: int = 1
     reply: Reply | None = None
     completion: asyncio.Event | None = None  # created by the first attempt that joins
@@ -71,7 +72,7 @@ class CallTable:
             self._cancel_call(call)
             self._remove_call(call)
             return None
-        call.cancellation.is_requested = False
+        call.state.is_canceled = False
         call.connected_attempt_count += 1
         call.completion = call.completion or asyncio.Event()
         try:
@@ -81,7 +82,7 @@ class CallTable:
         return call.reply
 
     async def run_call(
-        self, key: bytes | None, body: bytes, connection: Connection
+        self, key: bytes | None, headers: dict[bytes, bytes], body: bytes, connection: Connection
     ) -> Reply | None:
         """Run a new call, or return None if this or another process has one with `key`."""
         if key in self._calls_by_key:
@@ -90,7 +91,7 @@ class CallTable:
             return None
         task = asyncio.current_task(self._loop)
         assert task is not None
-        call = Call(key, task, time.monotonic(), Cancellation())
+        call = Call(key, task, time.monotonic(), CallState(headers))
         if key is not None:
             self._calls_by_key[key] = call
         if (reason := self._capacity.get_refusal_reason(len(self._running_calls))) is not None:
@@ -100,7 +101,7 @@ class CallTable:
         self._running_calls.add(call)
         reply = _CANCELED_REPLY
         try:
-            reply = await self._executor.compute_reply(body, call.cancellation)
+            reply = await self._executor.compute_reply(body, call.state)
         finally:
             self._finish_call(call, reply)
         return reply
@@ -108,7 +109,7 @@ class CallTable:
     def cancel_calls(self) -> None:
         """Cancel every call without waiting for its thread."""
         for call in self._running_calls:
-            call.cancellation.is_requested = True
+            call.state.is_canceled = True
             call.task.cancel()
 
     def _detach_attempt(self, call: Call) -> None:
@@ -132,8 +133,8 @@ class CallTable:
 
     def _cancel_call(self, call: Call) -> None:
         """A thread continues in any case, so its call stays available for joining."""
-        call.cancellation.is_requested = True
-        if not call.cancellation.is_in_thread:
+        call.state.is_canceled = True
+        if not call.state.is_in_thread:
             call.task.cancel()
             self._remove_call(call)
 

@@ -17,6 +17,7 @@ from ._server import StepServer
 from ._settings import Settings, parse_settings
 from ._signals import ShutdownSignals, detach_forks_from_signals, run_event_loop
 from ._supervisor import CHILD_VARIABLE, serve_as_child, supervise_children
+from ._version import SourceVersion
 
 _GC_THRESHOLDS = (100_000, 1, 1)
 
@@ -62,7 +63,8 @@ async def _serve_alone(
     on_ready: Callable[[], None],
 ) -> None:
     signals = ShutdownSignals()
-    server = StepServer(step, settings, listeners)
+    version = SourceVersion(step)
+    server = StepServer(step, settings, listeners, lambda: version.value)
     on_ready()
     await signals.drain.wait()
     await server.drain_calls(signals.abort)

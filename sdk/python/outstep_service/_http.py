@@ -78,21 +78,24 @@ class HttpServer:
                 break
         if byte_count > _MAX_REQUEST_BYTES:
             reason = f"the request body exceeds {_MAX_REQUEST_BYTES} bytes"
-            status, body = create_error_reply(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, reason)
+            reply = create_error_reply(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, reason)
         else:
             body = b"".join(chunks)
             chunks.clear()
             # uvicorn stops reading after a large chunk, and would then not notice a disconnect.
             connection.flow.resume_reading()
             try:
-                status, body = await self._handler(
+                reply = await self._handler(
                     connection, scope["method"], dict(scope["headers"]), body
                 )
             except asyncio.CancelledError:
                 return  # a handler is canceled only after its connection is lost
             finally:
                 connection.on_disconnect = None
+        status, body, service_version = reply
         headers = [(b"content-type", b"application/json"), (b"content-length", b"%d" % len(body))]
+        if service_version:
+            headers.append((b"outstep-service-version", service_version))
         if status == 503:  # frees a descriptor, and lets the retry reach another process
             headers.append((b"connection", b"close"))
         await send({"type": "http.response.start", "status": status, "headers": headers})

@@ -1,7 +1,7 @@
 """Joins an attempt to a call that another process of the service runs, over a Unix socket.
 
-The client sends the key and a newline. The owner sends _REPLY_HEADER and the body, or closes the
-socket if it has no such call. The client detaches by closing the socket.
+The client sends the key and a newline. The owner sends _REPLY_HEADER, the body and the service
+version, or closes the socket if it has no such call. The client detaches by closing the socket.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from pathlib import Path
 from ._calls import CallTable
 from ._execution import Reply
 
-_REPLY_HEADER = struct.Struct("!HQ")  # the status, and the length of the body
+_REPLY_HEADER = struct.Struct("!HQH")  # the status, and the lengths of the other two fields
 
 
 def get_socket_path(directory: Path, process_index: int) -> str:
@@ -25,8 +25,8 @@ async def join_peer_call(socket_path: str, key: bytes) -> Reply | None:
         reader, writer = await asyncio.open_unix_connection(socket_path)
         with contextlib.closing(writer):
             writer.write(key + b"\n")
-            status, length = _REPLY_HEADER.unpack(await reader.readexactly(_REPLY_HEADER.size))
-            return Reply(status, await reader.readexactly(length))
+            status, *lengths = _REPLY_HEADER.unpack(await reader.readexactly(_REPLY_HEADER.size))
+            return Reply(status, *[await reader.readexactly(length) for length in lengths])
     except (OSError, asyncio.IncompleteReadError):
         return None
 
@@ -36,7 +36,8 @@ async def serve_peer(
 ) -> None:
     async def send_reply(key: bytes) -> None:
         if (reply := await calls.join_call(key)) is not None and not writer.is_closing():
-            writer.write(_REPLY_HEADER.pack(reply.status, len(reply.body)) + reply.body)
+            header = _REPLY_HEADER.pack(reply.status, len(reply.body), len(reply.service_version))
+            writer.write(header + reply.body + reply.service_version)
         writer.close()
 
     with contextlib.closing(writer), contextlib.suppress(OSError):

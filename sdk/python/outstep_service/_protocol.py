@@ -81,7 +81,7 @@ StepFunction = Callable[[Request], Response | Awaitable[Response]]
 
 
 class TemporaryError(Exception):
-    """A failure that costs nothing, such as a rate limit. The step is retried without limit."""
+    """A failure such as a rate limit. The step is retried, and costs only its `report_usage`."""
 
 
 def create_random(request: Request) -> random.Random:

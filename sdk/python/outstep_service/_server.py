@@ -2,10 +2,12 @@
 
 import asyncio
 import socket
+from collections.abc import Callable
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
 
+from ._attempt import has_served
 from ._calls import CallTable
 from ._capacity import MAX_THREAD_COUNT, SPARE_CONNECTION_COUNT, Capacity
 from ._claims import Claims
@@ -35,9 +37,12 @@ class StepServer:
         step: StepFunction,
         settings: Settings,
         listeners: list[socket.socket],
+        get_version: Callable[[], str],
         membership: Membership | None = None,
     ) -> None:
-        executor = StepExecutor(step)
+        """`get_version` returns the current service version, or "" to send none."""
+        has_served.set()
+        executor = StepExecutor(step, get_version)
         call_limit = settings.descriptor_call_limit
         default_call_count = (
             min(call_limit, MAX_THREAD_COUNT) if executor.uses_threads else call_limit
@@ -95,7 +100,7 @@ class StepServer:
         if key is not None and len(key) > _MAX_KEY_BYTES:
             reason = f"Idempotency-Key exceeds {_MAX_KEY_BYTES} bytes"
             return create_error_reply(HTTPStatus.BAD_REQUEST, reason)
-        while (reply := await self._calls.run_call(key, body, connection)) is None:
+        while (reply := await self._calls.run_call(key, headers, body, connection)) is None:
             task = asyncio.current_task()
             assert task is not None and key is not None
             connection.on_disconnect = task.cancel

@@ -27,7 +27,7 @@ def _read_zip_member(path: str) -> bytes:
         raise OSError(f"cannot read {path!r} from an archive") from error
 
 
-def _read_content_id(path: str) -> str:
+def read_content_id(path: str) -> str:
     """A deployment can keep a file's time and size. Extension modules are too large to read."""
     try:
         if path.endswith(".py"):
@@ -39,7 +39,7 @@ def _read_content_id(path: str) -> str:
 
 def _get_version(path: str) -> tuple[str, float, int]:
     try:
-        content_id = os.path.realpath(path) + _read_content_id(path)
+        content_id = os.path.realpath(path) + read_content_id(path)
         return content_id, os.path.getmtime(path), os.path.getsize(path)
     except OSError:
         return "", 0, 0
@@ -74,7 +74,7 @@ class SourceLog:
         """Exit if a loaded module differs from that of another process."""
         self.record_modules()
         for path in self._versions:
-            self._claim_content(path)
+            self.claim_content(path)
 
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
@@ -95,18 +95,18 @@ class SourceLog:
                 self._searches.remove(search)
             if spec is not None:
                 if spec.has_location and spec.origin is not None:
-                    self._claim_content(spec.origin)
+                    self.claim_content(spec.origin)
                 return spec  # so that no finder is asked twice
         return None
 
-    def _claim_content(self, path: str) -> None:
+    def claim_content(self, path: str) -> None:
         """The first process to load `path` decides its content. Creating a link is atomic."""
         if path in self._claimed_paths:  # importing a module again is a reload too
             return
         link_path = self._directory / f"{hashlib.sha256(os.fsencode(path)).hexdigest()}.module"
         try:
             for _ in range(_READ_COUNT):
-                content_id = _read_content_id(path)
+                content_id = read_content_id(path)
                 with contextlib.suppress(FileExistsError):
                     link_path.symlink_to(content_id)
                 if os.readlink(link_path) == content_id:

@@ -22,6 +22,7 @@ from ._server import Membership, StepServer
 from ._settings import Settings
 from ._signals import ShutdownSignals, add_stop_handler
 from ._sources import SourceLog
+from ._version import SourceVersion
 
 CHILD_VARIABLE = "OUTSTEP_SERVICE_CHILD"
 
@@ -174,7 +175,9 @@ async def serve_as_child(step: StepFunction, settings: Settings, assignment: str
     # Ctrl-C reaches the whole process group, and only the supervisor counts it.
     add_stop_handler(lambda number: drain.set() if number == signal.SIGTERM else None)
     loop.add_reader(control.fileno(), handle_supervisor_exit)
-    server = StepServer(step, settings, listeners, Membership(Path(directory), index))
+    version = SourceVersion(step, on_load=sources.claim_content)
+    membership = Membership(Path(directory), index)
+    server = StepServer(step, settings, listeners, lambda: version.value, membership)
     peer_listener = await server.listen_for_peers()
     control.send(b"\0")
     heartbeats = asyncio.create_task(_send_heartbeats(control, sources))

@@ -13,8 +13,9 @@ from unittest import mock
 
 import time_machine
 
+from ._attempt import CallState
 from ._codec import decode_json, encode_json
-from ._execution import Cancellation, StepExecutor
+from ._execution import StepExecutor
 from ._protocol import Neighbor, ReceivedMessage, Request, StepFunction
 
 __all__ = ["ImpureStepError", "assert_step_is_pure", "create_request"]
@@ -178,7 +179,7 @@ async def _make_calls(step: StepFunction, bodies: list[bytes], trial: _Trial) ->
     executor = StepExecutor(step)
 
     async def make_call(index: int) -> str:
-        response = decode_json(await executor.call_step(decode_json(bodies[index]), Cancellation()))
+        response = decode_json(await executor.call_step(decode_json(bodies[index]), CallState()))
         if not isinstance(response, dict):
             raise TypeError(f"a step must return a dictionary, got {type(response).__name__}")
         # outstep saves neither usage nor the order of the top-level keys.

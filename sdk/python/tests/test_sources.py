@@ -120,17 +120,7 @@ LOADING_PROGRAM = """
 
 @pytest.mark.parametrize(
     "function_name",
-    [
-        "load_editable",
-        "load_zipped",
-        "load_wrapped",
-        pytest.param(
-            "load_directly",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.RaisesExc(AssertionError, match="served two versions")
-            ),
-        ),
-    ],
+    ["load_editable", "load_zipped", "load_wrapped", "load_directly"],
 )
 def test_step_does_not_load_another_version_from_outside_the_path_directories(
     start_service: StartService, function_name: str
