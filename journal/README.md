@@ -26,6 +26,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 
 ## Models and spending
 
+- [provenance](provenance.md): keeping the steps of other code or another model out of a run and its forks.
 - [admission-control](admission-control.md): the controller that finds the capacity and limits of an endpoint.
 - [latency-near-the-target](latency-near-the-target.md): a healthy backend that the window mistook for a queue.
 - [second-admission-controller](second-admission-controller.md): the generator of backends, and the previous controller.

@@ -77,7 +77,15 @@ paths:
               schema: {type: object}
         default: *error
   /v1/runs/{run}/resume:
-    post: {summary: Continue a paused run, parameters: [*run, *uid, *control_version, *request_id], responses: *empty}
+    post:
+      summary: Continue a paused run
+      parameters:
+        - *run
+        - *uid
+        - *control_version
+        - *request_id
+        - {name: allow_model_change, in: query, description: As --allow-model-change, schema: {type: boolean}}
+      responses: *empty
   /v1/runs/{run}/cancel:
     post: {summary: End a run and keep its records, parameters: [*run, *uid, *control_version, *request_id], responses: *empty}
   /v1/runs/{run}/delete:
@@ -530,6 +538,7 @@ components:
         rewind_id: {type: string, description: Changes with each rewind}
         budget: {type: object, additionalProperties: {type: number}, description: The current model.budget}
         rerun_usage: {type: object, additionalProperties: {type: number}, description: What verify --rerun has spent or reserved of each budget}
+        service_versions: {type: array, items: {type: string}, description: The values of Outstep-Service-Version that the run saves now}
         model_changes: {type: array, items: {$ref: "#/components/schemas/ModelChange"}}
         activity: {oneOf: [{$ref: "#/components/schemas/Activity"}, {type: "null"}]}
     ModelChange:
@@ -538,6 +547,7 @@ components:
         min_step: {type: integer}
         max_step: {type: integer}
         description: {type: string}
+        kind: {type: string, enum: [settings, service_version, copied_version, urls, served_model]}
     Activity:
       type: object
       properties:
@@ -587,6 +597,8 @@ components:
         state: *state
         created: {type: boolean}
         relaxed_limits: {type: array, items: {type: string}, description: Each limit that the submission raised or removed}
+        changed_settings: {type: array, items: {type: string}, description: Each setting that it changed}
+        kept_param_steps: {type: array, items: {type: integer}, description: The entries of param_changes that the run keeps although the submission lacks them}
     Rewind:
       type: object
       properties:

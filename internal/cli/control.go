@@ -16,7 +16,7 @@ import (
 const statusPollInterval = 200 * time.Millisecond
 
 func init() {
-	registerCommand(func() *cobra.Command { return newControlCommand("resume", "Continue a paused run", nil) })
+	registerCommand(newResumeCommand)
 	registerCommand(func() *cobra.Command {
 		return newControlCommand("cancel", "End a run permanently and keep its saved steps", formatCancelQuestion)
 	})
@@ -25,22 +25,31 @@ func init() {
 	})
 }
 
-// newControlCommand takes a nil formatQuestion for a reversible action, which needs no confirmation.
+func newResumeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "resume " + selectionUsage, Short: "Continue a paused run", GroupID: groupControl}
+	allowsModelChange := command.Flags().Bool("allow-model-change", false,
+		"accept the code of a new URL, or let a fork copy the steps of other code, if that has paused the run")
+	bindRuns(command, nil, func(ctx context.Context, run openRun) error {
+		if *allowsModelChange {
+			return run.ControlRun(ctx, run.RunReference, "resume", "allow_model_change", true)
+		}
+		return run.ControlRun(ctx, run.RunReference, "resume")
+	})
+	return command
+}
+
+// newControlCommand returns the command for an irreversible action.
 func newControlCommand(action, description string, formatQuestion func(*api.RunStatus) string) *cobra.Command {
 	command := &cobra.Command{Use: action + " " + selectionUsage, Short: description, GroupID: groupControl}
-	var confirm confirmFunc
-	var confirmRuns func(context.Context, []*api.RunStatus) error
-	if formatQuestion != nil {
-		confirm = addConfirmation(command)
-		confirmRuns = func(ctx context.Context, runs []*api.RunStatus) error {
-			if len(runs) == 1 {
-				return confirm(ctx, formatQuestion(runs[0]))
-			}
-			if err := printTable(command.ErrOrStderr(), buildRunRows(runs, false)); err != nil {
-				return err
-			}
-			return confirm(ctx, fmt.Sprintf("Permanently %s these %d runs?", action, len(runs)))
+	confirm := addConfirmation(command)
+	confirmRuns := func(ctx context.Context, runs []*api.RunStatus) error {
+		if len(runs) == 1 {
+			return confirm(ctx, formatQuestion(runs[0]))
 		}
+		if err := printTable(command.ErrOrStderr(), buildRunRows(runs, false)); err != nil {
+			return err
+		}
+		return confirm(ctx, fmt.Sprintf("Permanently %s these %d runs?", action, len(runs)))
 	}
 	flags := bindRuns(command, confirmRuns, func(ctx context.Context, run openRun) error {
 		return run.ControlRun(ctx, run.RunReference, action)

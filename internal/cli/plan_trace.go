@@ -116,7 +116,7 @@ func readTrace(
 			world.Step(planner.MaxAgentStepCount/spec.AgentCount)))
 	}
 	firstStep = max(firstStep, getLastStepOfEarlierModels(pilot.RunStatus))
-	if firstStep >= pilot.MinStep && len(pilot.ModelChanges) > 0 {
+	if firstStep >= pilot.MinStep && len(pilot.ListAnswerChanges()) > 0 {
 		return nil, newMismatchError(fmt.Errorf("an earlier model may have computed every step up to %d", firstStep))
 	}
 	lastStep := min(pilot.MinStep, max(firstStep, plannedStep)+stepCount)
@@ -146,7 +146,7 @@ func readTrace(
 // getLastStepOfEarlierModels returns the step after which every record of run comes from its current model.
 func getLastStepOfEarlierModels(run *api.RunStatus) world.Step {
 	step := run.FirstStep
-	for _, change := range run.ModelChanges {
+	for _, change := range run.ListAnswerChanges() {
 		step = max(step, change.MaxStep+1)
 	}
 	return step

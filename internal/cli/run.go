@@ -132,7 +132,7 @@ func (run *localRun) prepareRun(ctx context.Context) (*api.RunStatus, error) {
 		if err := run.cluster.StartStubs(ctx, localcluster.CountStubs(run.countUsableSlots()), options); err != nil {
 			return nil, err
 		}
-		model.Urls = run.cluster.GetStubURLs()
+		model.Urls, run.hasGeneratedURLs = run.cluster.GetStubURLs(), true
 	}
 	if run.From != nil && run.From.Reuse { // Lookups begin at once, and skip the leading steps of a running origin.
 		if err := run.pauseOtherRuns(ctx); err != nil {

@@ -25,6 +25,9 @@ type submission struct {
 	runID            string
 	allowModelChange bool
 	isBudgetOnly     bool
+	mustBeNew        bool
+	// hasGeneratedURLs is set if the command has started the stubs that model.urls names.
+	hasGeneratedURLs bool
 	scanMessages     client.MessageScan
 }
 
@@ -34,7 +37,7 @@ func (submission *submission) register(command *cobra.Command) {
 	command.Flags().StringVar(&submission.runID, "run-id", "",
 		"name the run `ID` (default: the scenario's file name without its extension)")
 	command.Flags().BoolVar(&submission.allowModelChange, "allow-model-change", false,
-		"continue an existing run with model settings that can change answers")
+		"continue a run with other model settings or other code, and let a fork copy the steps of other code")
 	command.Args = cobra.ExactArgs(1)
 	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
 		path := arguments[0]
@@ -63,12 +66,11 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 	}
 	submitted, err := cluster.SubmitRunWithMessages(ctx, submission.runID, &pb.SubmitRequest{
 		Spec: submission.Spec, AllowModelChange: submission.allowModelChange, ExplicitKeys: submission.ReplacedKeys,
-		IsBudgetOnly: submission.isBudgetOnly,
+		IsBudgetOnly: submission.isBudgetOnly, MustBeNew: submission.mustBeNew,
+		HasGeneratedUrls: submission.hasGeneratedURLs,
 	}, submission.Agents, submission.scanMessages)
 	if err == nil {
-		for _, change := range submitted.RelaxedLimits {
-			submission.command.PrintErrf("The limit %s.\n", escapeText(change))
-		}
+		printChanges(submission.command, submitted)
 	}
 	if client.HasCode(err, api.CodeInvalidArgument) {
 		err = inputError{err}
@@ -119,6 +121,8 @@ func newSubmitCommand() *cobra.Command {
 	isExisting := command.Flags().Bool("existing", false, "with --check, omit the rules that apply only to a new run")
 	command.Flags().BoolVar(&submission.isBudgetOnly, "budget-only", false,
 		"give an existing run the amounts in model.budget, and keep its other settings")
+	command.Flags().BoolVar(&submission.mustBeNew, "new", false, "refuse to change an existing run with this id")
+	command.MarkFlagsMutuallyExclusive("new", "budget-only")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		model := submission.Spec.GetModel()
 		if err := submission.checkClusterModel(); err != nil {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"outstep/internal/cli/client"
 	"outstep/internal/cli/fork"
@@ -141,7 +142,8 @@ func (submission *submission) reportEndOfReuse(ctx context.Context, cluster *cli
 		return err
 	}
 	if err := settings.CheckSameModel(submission.Spec, originSpec); err != nil {
-		submission.command.PrintErrf("Reuse has ended, so each further step is a call: %s.\n", escapeText(err.Error()))
+		submission.command.PrintErrf("Reuse ends at the origin's model change, so each later step is a call: %s.\n",
+			escapeText(err.Error()))
 	}
 	return nil
 }
@@ -161,7 +163,10 @@ func (submission *submission) checkReuse(ctx context.Context, cluster *client.Cl
 			origin.ID)
 		return nil
 	}
-	if changes := origin.ModelChanges; len(changes) > 0 && changes[len(changes)-1].MaxStep >= submission.From.Step {
+	changes := slices.DeleteFunc(slices.Clone(origin.ModelChanges), func(change api.ModelChange) bool {
+		return change.Kind != api.FormatChangeKind(pb.ModelChangeKind_MODEL_CHANGE_KIND_SETTINGS)
+	})
+	if len(changes) > 0 && changes[len(changes)-1].MaxStep >= submission.From.Step {
 		command.PrintErrf("No step up to %d is reused, because run %q may have computed it with an earlier model.\n",
 			changes[len(changes)-1].MaxStep+1, origin.ID)
 	}

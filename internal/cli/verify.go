@@ -73,8 +73,8 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 	if err != nil {
 		return err
 	}
-	if changeStep := getLastStepOfEarlierModels(run.RunStatus); check.isRerun && len(run.ModelChanges) > 0 &&
-		firstStep <= changeStep {
+	if changeStep := getLastStepOfEarlierModels(run.RunStatus); check.isRerun &&
+		len(run.ListAnswerChanges()) > 0 && firstStep <= changeStep {
 		if lastStep <= changeStep {
 			return newInputError("--rerun needs a step after %d, up to which the run may have used an earlier model",
 				changeStep)

@@ -333,7 +333,7 @@ type SubmitResponse struct {
 	Created bool `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
 	// Describes each limit that a resubmission raised or removed.
 	RelaxedLimits []string `protobuf:"bytes,3,rep,name=relaxed_limits,json=relaxedLimits,proto3" json:"relaxed_limits,omitempty"`
-	// Describes each other setting that it changed.
+	// Describes each setting that it changed.
 	ChangedSettings []string `protobuf:"bytes,60,rep,name=changed_settings,json=changedSettings,proto3" json:"changed_settings,omitempty"`
 	// The steps of the entries of param_changes that the run keeps although the submission lacks them.
 	KeptParamSteps []int32 `protobuf:"varint,61,rep,packed,name=kept_param_steps,json=keptParamSteps,proto3" json:"kept_param_steps,omitempty"`

@@ -33,6 +33,8 @@ type Provenance struct {
 	UnconfirmedUrls []*UnconfirmedURL `protobuf:"bytes,3,rep,name=unconfirmed_urls,json=unconfirmedUrls,proto3" json:"unconfirmed_urls,omitempty"`
 	// Each URL's first answer to each requested model, and then the names of OpenAI.served_models that it has used.
 	ServedModels []*ServedModel `protobuf:"bytes,4,rep,name=served_models,json=servedModels,proto3" json:"served_models,omitempty"`
+	// The run has paused instead of copying a step that another service version computed.
+	HasPendingReuse bool `protobuf:"varint,8,opt,name=has_pending_reuse,json=hasPendingReuse,proto3" json:"has_pending_reuse,omitempty"`
 	// The fork may copy the steps that another service version computed.
 	MayCopyOtherVersions bool `protobuf:"varint,5,opt,name=may_copy_other_versions,json=mayCopyOtherVersions,proto3" json:"may_copy_other_versions,omitempty"`
 	// The fork calls the model in place of the steps that another service version computed.
@@ -99,6 +101,13 @@ func (x *Provenance) GetServedModels() []*ServedModel {
 		return x.ServedModels
 	}
 	return nil
+}
+
+func (x *Provenance) GetHasPendingReuse() bool {
+	if x != nil {
+		return x.HasPendingReuse
+	}
+	return false
 }
 
 func (x *Provenance) GetMayCopyOtherVersions() bool {
@@ -328,13 +337,14 @@ var File_outstep_v1_provenance_proto protoreflect.FileDescriptor
 const file_outstep_v1_provenance_proto_rawDesc = "" +
 	"\n" +
 	"\x1boutstep/v1/provenance.proto\x12\n" +
-	"outstep.v1\"\x8e\x03\n" +
+	"outstep.v1\"\xba\x03\n" +
 	"\n" +
 	"Provenance\x12)\n" +
 	"\x10service_versions\x18\x01 \x03(\tR\x0fserviceVersions\x12>\n" +
 	"\x0fpending_version\x18\x02 \x01(\v2\x15.outstep.v1.ResponderR\x0ependingVersion\x12E\n" +
 	"\x10unconfirmed_urls\x18\x03 \x03(\v2\x1a.outstep.v1.UnconfirmedURLR\x0funconfirmedUrls\x12<\n" +
-	"\rserved_models\x18\x04 \x03(\v2\x17.outstep.v1.ServedModelR\fservedModels\x125\n" +
+	"\rserved_models\x18\x04 \x03(\v2\x17.outstep.v1.ServedModelR\fservedModels\x12*\n" +
+	"\x11has_pending_reuse\x18\b \x01(\bR\x0fhasPendingReuse\x125\n" +
 	"\x17may_copy_other_versions\x18\x05 \x01(\bR\x14mayCopyOtherVersions\x12:\n" +
 	"\x19recomputes_other_versions\x18\x06 \x01(\bR\x17recomputesOtherVersions\x12\x1d\n" +
 	"\n" +

@@ -90,9 +90,8 @@ const (
 	ModelChangeKind_MODEL_CHANGE_KIND_SERVICE_VERSION ModelChangeKind = 1
 	// A fork copies steps that service_version computed.
 	ModelChangeKind_MODEL_CHANGE_KIND_COPIED_VERSION ModelChangeKind = 2
-	// These two only inform the user; see ModelChange.MayChangeAnswers.
-	ModelChangeKind_MODEL_CHANGE_KIND_URLS         ModelChangeKind = 3
-	ModelChangeKind_MODEL_CHANGE_KIND_SERVED_MODEL ModelChangeKind = 4
+	ModelChangeKind_MODEL_CHANGE_KIND_URLS           ModelChangeKind = 3
+	ModelChangeKind_MODEL_CHANGE_KIND_SERVED_MODEL   ModelChangeKind = 4
 )
 
 // Enum value maps for ModelChangeKind.

@@ -42,8 +42,15 @@ func AddUsage(totals map[string]float64, name string, amount float64, maxNameCou
 	totals[name] = max(-math.MaxFloat64, min(total+amount, math.MaxFloat64))
 }
 
-// MayBeBilled is false if the model is known not to have executed the call.
+// MayBeBilled is false if the model is known not to have executed the call. Reported usage proves that it has.
 func (report *CallReport) MayBeBilled() bool {
+	if report.GetOutcome() != Outcome_OUTCOME_SUCCEEDED {
+		for _, amount := range report.GetUsage() {
+			if amount != 0 {
+				return true
+			}
+		}
+	}
 	switch report.GetOutcome() {
 	case Outcome_OUTCOME_UNREACHABLE, Outcome_OUTCOME_REJECTED, Outcome_OUTCOME_INPUT_UNAVAILABLE:
 		return false

@@ -938,8 +938,10 @@ type Task struct {
 	// The Outstep-Previous-Error header, unless empty.
 	PreviousError string `protobuf:"bytes,6,opt,name=previous_error,json=previousError,proto3" json:"previous_error,omitempty"`
 	// The worker holds the result until the call is confirmed or canceled.
-	Predicted bool   `protobuf:"varint,7,opt,name=predicted,proto3" json:"predicted,omitempty"`
-	Input     *Input `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
+	Predicted bool `protobuf:"varint,7,opt,name=predicted,proto3" json:"predicted,omitempty"`
+	// The call repeats the request of a saved step, to test the service.
+	IsReplay bool   `protobuf:"varint,60,opt,name=is_replay,json=isReplay,proto3" json:"is_replay,omitempty"`
+	Input    *Input `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
 	// Constant for a run within a session. The record and value fetches carry it.
 	Generation uint64 `protobuf:"fixed64,9,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The task starts no call: call_id is an announced call, and input is its step's true
@@ -1030,6 +1032,13 @@ func (x *Task) GetPreviousError() string {
 func (x *Task) GetPredicted() bool {
 	if x != nil {
 		return x.Predicted
+	}
+	return false
+}
+
+func (x *Task) GetIsReplay() bool {
+	if x != nil {
+		return x.IsReplay
 	}
 	return false
 }
@@ -1158,7 +1167,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	" \x01(\bR\visHeartbeat\x12\x1b\n" +
 	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
 	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
-	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xe7\x02\n" +
+	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\x84\x03\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -1167,7 +1176,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\vkey_variant\x18\x05 \x01(\x04R\n" +
 	"keyVariant\x12%\n" +
 	"\x0eprevious_error\x18\x06 \x01(\tR\rpreviousError\x12\x1c\n" +
-	"\tpredicted\x18\a \x01(\bR\tpredicted\x12'\n" +
+	"\tpredicted\x18\a \x01(\bR\tpredicted\x12\x1b\n" +
+	"\tis_replay\x18< \x01(\bR\bisReplay\x12'\n" +
 	"\x05input\x18\b \x01(\v2\x11.outstep.v1.InputR\x05input\x12\x1e\n" +
 	"\n" +
 	"generation\x18\t \x01(\x06R\n" +

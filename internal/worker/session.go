@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"outstep/internal/contexts"
@@ -20,6 +21,7 @@ import (
 	"outstep/internal/worker/calltable"
 	"outstep/internal/worker/model"
 	"outstep/internal/world"
+	"outstep/internal/world/provenance"
 )
 
 const (
@@ -38,6 +40,7 @@ var errSessionExpired = fmt.Errorf("no message was exchanged with the coordinato
 type runSettings struct {
 	*pb.Run
 	modelDigest uint64
+	urlDigests  []uint64
 	caller      *model.Caller
 	err         error // why caller is nil
 	idCache     idCache
@@ -224,7 +227,13 @@ func (session *session) handleMessage(message *pb.CoordinatorMessage) error {
 	session.messageIntervalMicroseconds.Store(message.GetMessageIntervalMicroseconds())
 	for _, run := range message.GetRuns() {
 		settings := &runSettings{Run: run, modelDigest: run.GetSpec().GetModel().ComputeAnswerDigest()}
-		settings.caller, settings.err = model.NewCaller(run.GetSpec(), worker.config.Model)
+		settings.urlDigests = provenance.ListURLDigests(run.GetSpec().GetModel())
+		if previous := session.runs[world.RunUID(run.GetUid())]; previous != nil && previous.err == nil &&
+			proto.Equal(previous.GetSpec(), run.GetSpec()) {
+			settings.caller = previous.caller // It keeps what it has learned about its endpoints.
+		} else {
+			settings.caller, settings.err = model.NewCaller(run.GetSpec(), worker.config.Model)
+		}
 		session.runs[world.RunUID(run.GetUid())] = settings
 	}
 	for _, encoded := range message.GetTasks() {

@@ -38,6 +38,7 @@ type task struct {
 	input         inputcodec.Decoded
 	keyVariant    uint64
 	previousError string
+	attemptKind   string
 	skipError     string
 
 	// private is the saved value from the start if hasPrivate, and otherwise once the request is loaded.
@@ -70,7 +71,7 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 	}
 	step := world.AgentStep{Agent: world.AgentIndex(message.GetAgent()), Step: world.Step(message.GetStep())}
 	task := &task{
-		session: session, settings: settings, input: input,
+		session: session, settings: settings, input: input, attemptKind: getAttemptKind(message),
 		keyVariant: message.GetKeyVariant(), previousError: message.GetPreviousError(),
 		skipError: message.GetSkipError(),
 	}
@@ -78,7 +79,7 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 		CallID: message.GetCallId(), Run: uid, AgentStep: step, Shard: step.Agent.GetShard(session.link.ShardCount),
 		Generation: generation, Predicted: message.GetPredicted(), Recheck: message.GetRecheck(),
 		PublicStep: input.State.Public.Step, PrivateStep: input.Private.Step, URLIndex: message.GetUrlIndex(),
-		ModelDigest: settings.modelDigest, ModelChanges: settings.GetModelChanges(),
+		ModelDigest: settings.modelDigest, ModelChanges: settings.GetModelChanges(), Description: settings.Run,
 		QueuedBytes: input.AllocatedBytes, HasBatchedReport: session.messageIntervalMicroseconds.Load() > 0,
 		Payload: task,
 	}
@@ -153,6 +154,7 @@ func (task *task) runCall() {
 		task.input = inputcodec.Decoded{}
 	}
 	var encoded []byte
+	var responder *pb.Responder
 	result, err := task.callModel(request)
 	report := task.buildReport(result.Usage, err)
 	if task.isLookupCanceled { // A failure would count against the endpoint.
@@ -161,8 +163,12 @@ func (task *task) runCall() {
 	report.LatencyMicroseconds = result.Latency.Microseconds()
 	if err == nil {
 		encoded, report.HasContent = task.encodeRecord(request, &result)
+		responder = task.buildResponder(&result)
 	}
-	worker.updateTable(func(table *calltable.Table) { table.FinishCall(task.Task, report, encoded) })
+	worker.updateTable(func(table *calltable.Table) {
+		table.SetResponder(task.Task, responder)
+		table.FinishCall(task.Task, report, encoded)
+	})
 }
 
 // callModel makes the attempt. Every error that it returns is a *model.Error.
@@ -182,6 +188,7 @@ func (task *task) callModel(request *request) (model.Result, error) {
 		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant),
 		Token:          strconv.FormatUint(task.CallID, 16),
 		PreviousError:  task.previousError,
+		Kind:           task.attemptKind,
 		BeforeSend: func(digest uint64, cancel context.CancelFunc) (maySend bool) {
 			if task.session.mayStartCall() {
 				// BeginCall refuses after ActionRelease, which otherwise follows

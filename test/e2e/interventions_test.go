@@ -111,7 +111,8 @@ func TestResubmissionChangesTheParamsOfOpenSteps(t *testing.T) {
 	changed.startSubmit(path, "--set", "params=0", "--set", "param_changes=[{step: 3, params: 1}]").requireExit(0)
 	changed.runCommand("resume")
 	changed.runCommand("wait")
-	changed.startSubmit(path, "--set", "params=0", "--set", "steps=4").requireExit(2, "still open is 4")
+	changed.startSubmit(path, "--set", "params=0", "--set", "steps=4", "--set", "param_changes=null").
+		requireExit(2, "still open is 4")
 	changed.startSubmit(path, "--set", "params=0", "--set", "steps=4",
 		"--set", "param_changes=[{step: 3, params: 1}, {step: 4, params: 2.50}]").requireExit(0)
 	changed.waitAndExport()

@@ -66,5 +66,5 @@ func TestAResubmissionReportsThatTheOriginsModelChangeHasEndedReuse(t *testing.T
 	forkPath := origin.writeEditedFork(path, 0)
 	fork := origin.cluster.submitRun(t, forkPath, "--set=from.reuse=true", "--set=steps=1")
 	origin.startSubmit(path, "--set=steps=3", "--set=model.version=2", "--allow-model-change").requireExit(0)
-	fork.startSubmit(forkPath, "--set=from.reuse=true").requireExit(0, "Reuse has ended", "model.version")
+	fork.startSubmit(forkPath, "--set=from.reuse=true").requireExit(0, "Reuse ends at", "model.version")
 }

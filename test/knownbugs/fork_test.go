@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestReuseCopiesTheLeadingStepsOfACanceledOrigin(t *testing.T) {
@@ -45,7 +44,7 @@ func TestReuseDoesNotEndSilentlyAtTheOriginsModelChange(t *testing.T) {
 	c.runCommand("wait", "fork")
 	require.True(t, model.callCount.Load() == 0 || strings.Contains(result.stderr, "reuse"),
 		"the fork made %d calls without a warning", model.callCount.Load())
-	require.Zero(knownbug.ExpectFailure(t), model.callCount.Load(), "calls for steps of the fork's own model")
+	require.Zero(t, model.callCount.Load(), "calls for steps of the fork's own model")
 }
 
 func TestEditsThatAreKeyedByIDMayRepeatIt(t *testing.T) {

@@ -54,9 +54,10 @@ func (client *Client) ExplainAgent(
 }
 
 // ControlRun applies the action "pause", "resume", "cancel" or "delete".
-func (client *Client) ControlRun(ctx context.Context, run api.RunReference, action string) error {
-	_, err := requestJSON[struct{}](ctx, client,
-		request{method: http.MethodPost, path: buildRunPath(run, "/"+action), control: newControl(run.ID)})
+func (client *Client) ControlRun(ctx context.Context, run api.RunReference, action string, parameters ...any) error {
+	_, err := requestJSON[struct{}](ctx, client, request{
+		method: http.MethodPost, path: buildRunPath(run, "/"+action, parameters...), control: newControl(run.ID),
+	})
 	if action == "delete" && run.UID != "" && HasCode(err, api.CodeNotFound) {
 		return nil // the response to an earlier attempt was lost
 	}

@@ -92,7 +92,7 @@ func (rerun *Caller) CallModel(
 	ctx context.Context, agent world.AgentIndex, request *world.Request,
 ) (lockstep.Result, error) {
 	step := world.AgentStep{Agent: agent, Step: request.Step}
-	attempt, keyVariant := model.Attempt{Request: request, AgentFinder: rerun}, uint64(0)
+	attempt, keyVariant := model.Attempt{Request: request, AgentFinder: rerun, Kind: "rerun"}, uint64(0)
 	intervals, unchainedCount := backoff.NewExponentialBackOff(), 0
 	intervals.MaxInterval = maxRetryInterval
 	result, err := backoff.Retry(ctx, func() (model.Result, error) {

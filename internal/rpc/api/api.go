@@ -83,6 +83,8 @@ type RunStatus struct {
 	MaxSkew          world.Step    `json:"max_skew"`
 	RejectedResponse string        `json:"rejected_response"`
 	ModelChanges     []ModelChange `json:"model_changes"`
+	// ServiceVersions has the values of Outstep-Service-Version that the run saves now.
+	ServiceVersions []string `json:"service_versions"`
 	// TimeFraction is the result of EstimateTimeFraction.
 	TimeFraction float64 `json:"time_fraction"`
 	// PauseStep, unless 0, is the step at which every agent stops.
@@ -130,13 +132,6 @@ func (status *RunStatus) ComputeCachedShare() (share float64, ok bool) {
 // HasEnded reports whether the run makes no further call unless it is extended.
 func (status *RunStatus) HasEnded() bool {
 	return status.State == StateCompleted || status.State == StateCanceled
-}
-
-// ModelChange records a change of model settings and the range of clocks at that time.
-type ModelChange struct {
-	MinStep     world.Step `json:"min_step"`
-	MaxStep     world.Step `json:"max_step"`
-	Description string     `json:"description"`
 }
 
 // Capacity describes the workers of the whole cluster.
@@ -203,6 +198,10 @@ type Submission struct {
 	Created bool `json:"created"`
 	// RelaxedLimits describes each limit that the submission raised or removed.
 	RelaxedLimits []string `json:"relaxed_limits"`
+	// ChangedSettings describes each setting that it changed, beginning with its key.
+	ChangedSettings []string `json:"changed_settings"`
+	// KeptParamSteps has the step of each entry of param_changes that the run keeps although the submission lacks it.
+	KeptParamSteps []int32 `json:"kept_param_steps"`
 }
 
 // AgentList is the response to GET /v1/runs/{run}/agents, in id order.

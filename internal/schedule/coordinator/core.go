@@ -57,6 +57,8 @@ type Core struct {
 	output     Output
 	// restartCause, unless nil, becomes the Err of the output after the next, so that the next one's replies are sent.
 	restartCause error
+	// needsDecision is set if a step was released after the dispatcher's latest decision.
+	needsDecision bool
 
 	execution         scoreboard.Execution
 	getNeighborBuffer func() []world.Neighbor
@@ -70,6 +72,10 @@ type Core struct {
 	valueBudgets     valueBudgets
 	pathPolicy       PathPolicy
 	standbyStepCount int64
+
+	runsWithHeldResults []*activeRun
+	// canceledResults are held results that the next Output cancels.
+	canceledResults []dispatch.Assignment
 
 	// largeRuns may have regions, on regionNodes.
 	largeRuns    []*activeRun
@@ -140,11 +146,12 @@ func (core *Core) Decide(now time.Duration) Output {
 	if core.output.Err != nil {
 		return Output{Err: core.output.Err}
 	}
-	core.now = now
+	core.now, core.needsDecision = now, false
 	core.observeNewProgress()
 	core.expireAbsentWorkers()
 	core.expireBarrier()
 	core.updateReusableSteps()
+	core.resolveHeldResults()
 	core.updateRegions()
 	core.executeDecisions(core.dispatcher.Decide(now))
 	core.startLookups()
@@ -159,7 +166,7 @@ func (core *Core) Decide(now time.Duration) Output {
 // GetDeadline returns the time at which Decide must be called even if no event arrives.
 // It is meaningful directly after Decide, and may lie in the past.
 func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
-	if core.output.Err != nil {
+	if core.output.Err != nil || core.needsDecision {
 		return 0, true
 	}
 	deadline, ok = core.dispatcher.GetDeadline()
@@ -177,7 +184,8 @@ func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 	core.output.MaxSaveDelay = core.dispatcher.GetSaveDelay()
 	core.output.ReportInterval = core.dispatcher.GetStatistics().ReportInterval
 	core.output.Confirms = core.addressCalls(decisions.Confirms)
-	core.output.Cancels = core.addressCalls(decisions.Cancels)
+	core.output.Cancels = core.addressCalls(append(core.canceledResults, decisions.Cancels...))
+	core.canceledResults = core.canceledResults[:0]
 	for _, pause := range decisions.Pauses {
 		if run := core.runs[pause.Run]; run != nil {
 			core.pauseRun(run, run.formatPauseReason(pause), pause.Response)

@@ -85,10 +85,12 @@ type (
 	}
 	// StateRequested pauses, resumes, cancels or deletes a run.
 	StateRequested struct {
-		Request   RequestID
-		Run       world.RunUID
-		State     pb.RunState
-		Condition *pb.ControlCondition
+		Request RequestID
+		Run     world.RunUID
+		State   pb.RunState
+		// AllowsModelChange applies to a resume.
+		AllowsModelChange bool
+		Condition         *pb.ControlCondition
 	}
 	// PauseStepRequested sets the step at which every agent stops. A Step of 0 withdraws it.
 	PauseStepRequested struct {

@@ -82,9 +82,9 @@ func (event StateRequested) applyTo(core *Core) {
 	case event.State != pb.RunState_RUN_STATE_RUNNING:
 		core.stopRun(request, event.State, run.countPendingStop(onDone))
 	case run != nil && run.pendingStopCount > 0: // That stop was decided first, so it must not be saved last.
-		core.afterBarrier(func() { core.resumeRun(request, onDone) })
+		core.afterBarrier(func() { core.resumeRun(request, event.AllowsModelChange, onDone) })
 	default:
-		core.resumeRun(request, onDone)
+		core.resumeRun(request, event.AllowsModelChange, onDone)
 	}
 }
 
@@ -136,7 +136,7 @@ func (core *Core) pauseRun(run *activeRun, reason string, rejectedResponse []byt
 	})
 }
 
-func (core *Core) resumeRun(request *controlRequest, onDone func(error)) {
+func (core *Core) resumeRun(request *controlRequest, allowsModelChange bool, onDone func(error)) {
 	uid := request.uid
 	core.afterHistoryCheck(uid, func(found *Inconsistency) {
 		if !core.continueControl(request) || !core.needsTransition(uid, pb.RunState_RUN_STATE_RUNNING, onDone) {
@@ -148,6 +148,9 @@ func (core *Core) resumeRun(request *controlRequest, onDone func(error)) {
 			resumeErr = errors.New(found.FormatReason(run.description))
 		} else if resumeErr != nil && run.schedule.IsIdleUntil(run.getFinalStep()) {
 			resumeErr = nil // If an agent wakes, the budget pauses the run again.
+		}
+		if resumeErr == nil {
+			resumeErr = core.acceptPendingChange(run, allowsModelChange)
 		}
 		if resumeErr != nil {
 			name := run.description.GetName()

@@ -192,6 +192,7 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 	load.values.moveToBudgets(&core.valueBudgets)
 	run.schedule.FinishLoad(mirror.prepared)
 	run.closeInheritedSteps()
+	core.lowerModelChanges(run)
 	for shard := range load.feeds {
 		core.followShard(run, shard, mirror.knownClocks[shard])
 	}

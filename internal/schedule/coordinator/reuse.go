@@ -7,7 +7,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
-	"outstep/internal/world/settings"
+	"outstep/internal/world/provenance"
 )
 
 // A fork with reuse looks up each ready step in its origin before it may become a call. A hit is saved as a
@@ -70,8 +70,11 @@ type Answer struct {
 type reuseState struct {
 	// The reusable steps were derived from these two entries. origin is nil if it does not exist.
 	description, origin *pb.Run
-	isLookingUp         bool
-	failureCount        int
+	ranges              []provenance.StepRange
+	// probe is zero, or a step that has been released to learn the service version.
+	probe        world.AgentStep
+	isLookingUp  bool
+	failureCount int
 	// originLoadDeadline is 0 unless the origin is loading. It needs no timer, since an idle feed repeats its progress.
 	originLoadDeadline time.Duration
 	// latest is the result, without answers, of the batch whose LowestClock was latestClock.
@@ -97,17 +100,18 @@ func (core *Core) updateReusableSteps() {
 		if origin == state.origin && run.description == state.description {
 			continue
 		}
-		state.description, state.origin = run.description, origin
-		if origin == nil || !spec.CanHaveEqualRequests(origin.GetSpec()) ||
-			settings.CheckSameModel(spec, origin.GetSpec()) != nil {
+		state.origin, state.ranges = origin, nil
+		if origin != nil && spec.CanHaveEqualRequests(origin.GetSpec()) {
+			state.ranges = provenance.ListSameModelRanges(spec, origin)
+		}
+		if count := len(state.ranges); count > 0 {
+			first, last := state.ranges[0], state.ranges[count-1]
+			run.schedule.SetReusableSteps(world.Step(first.FirstStep), world.Step(last.LastStep))
+		} else {
 			run.schedule.SetReusableSteps(0, 0)
-			continue
 		}
-		lastUnusableStep := origin.GetSpec().GetFirstStep()
-		for _, change := range origin.GetModelChanges() {
-			lastUnusableStep = max(lastUnusableStep, change.GetMaxStep()+1)
-		}
-		run.schedule.SetReusableSteps(world.Step(lastUnusableStep+1), world.Step(origin.GetSpec().GetSteps()))
+		run.setProbing(len(state.ranges) > 0 && provenance.NeedsProbe(run.description, origin))
+		state.description = run.description
 	}
 }
 
@@ -116,6 +120,13 @@ func (core *Core) startLookups() {
 	hasBacklog := func(feed feed) bool { return len(feed.spans.batches) > maxUnsavedBatches }
 	for _, run := range core.reusingRuns {
 		if run.load.phase != phaseLoaded || run.reuse.isLookingUp || slices.ContainsFunc(run.load.feeds, hasBacklog) {
+			continue
+		}
+		if run.isUpdating {
+			continue
+		}
+		if run.description.GetProvenance().GetIsProbing() {
+			core.needsDecision = run.startProbe() || core.needsDecision
 			continue
 		}
 		// Until the origin is loaded, its generation may change, and its steps above min_step are unchecked.
@@ -177,6 +188,7 @@ func (core *Core) startLookupBatch(run *activeRun, lookups []Lookup, isOriginPau
 			}
 			state.isLookingUp, state.latest, state.latestClock = false, ended.Lookups, batch.LowestClock
 			state.latest.Answers = nil
+			core.checkHits(run, origin, lookups, ended.Lookups.Answers)
 			core.applyAnswers(run, lookups, ended.Lookups.Answers)
 		},
 	})

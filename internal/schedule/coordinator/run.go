@@ -23,6 +23,7 @@ type activeRun struct {
 	// reuse is nil unless the run is in Core.reusingRuns.
 	reuse *reuseState
 	regionState
+	provenanceState
 	cache cacheMonitor
 
 	// holdCount is the number of unfinished state changes. No call starts during one.
@@ -42,6 +43,7 @@ type activeRun struct {
 func describeRun(entry *pb.Run) *pb.Run {
 	return &pb.Run{
 		Uid: entry.GetUid(), Name: entry.GetName(), Spec: entry.GetSpec(), ModelChanges: entry.GetModelChanges(),
+		Provenance: entry.GetProvenance(),
 	}
 }
 

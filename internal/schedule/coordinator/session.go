@@ -93,7 +93,10 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 	}
 	for index, report := range message.GetReports() {
 		core.dispatcher.PreloadReports(sender.workerID, message.GetReports(), index)
-		core.dispatcher.FinishCall(core.now, sender.workerID, report)
+		core.dispatcher.FinishCall(core.now, sender.workerID, core.checkResponder(sender.workerID, report))
+	}
+	for _, held := range message.GetHeldResults() {
+		core.handleHeldResult(sender.workerID, held)
 	}
 	if warning := message.GetWarning(); warning != "" {
 		core.reportWarning(sender.workerID, warning)

@@ -109,8 +109,7 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 	}
 	previous, run := core.catalog.Get(event.Run), core.runs[event.Run]
 	changedStep := findFirstChangedStep(previous.GetSpec().GetParamChanges(), entry.GetSpec().GetParamChanges())
-	changesModel := len(entry.GetModelChanges()) != len(previous.GetModelChanges())
-	needsLoad := err == nil && (changedStep > 0 || changesModel || stopsPrediction(previous, entry))
+	needsLoad := err == nil && (changedStep > 0 || isModelChange(previous, entry) || stopsPrediction(previous, entry))
 	if needsLoad && run != nil && run.load.phase < phaseLoaded {
 		core.afterLoad(event.Run, func() {
 			if mayContinue() {
@@ -182,19 +181,21 @@ func (core *Core) endModelChange(run *activeRun) {
 	}
 }
 
-// holdForModelChange reports whether entry adds a ModelChange to an active run, and if so adds a hold.
+// holdForModelChange reports whether entry changes the model of an active run, and if so adds a hold.
 //
 // Rechecks and forks rely on the previous model computing no step above MaxStep + 1. The submission read its progress
 // earlier, so MaxStep is raised to the clocks that calls have started from, and none starts until entry is saved.
 func (core *Core) holdForModelChange(entry *pb.Run) bool {
-	uid, changes := world.RunUID(entry.GetUid()), entry.GetModelChanges()
-	run := core.runs[uid]
-	if run == nil || len(changes) == len(core.catalog.Get(uid).GetModelChanges()) {
+	uid := world.RunUID(entry.GetUid())
+	run, previous := core.runs[uid], core.catalog.Get(uid)
+	if run == nil || !isModelChange(previous, entry) {
 		return false
 	}
-	if change := changes[len(changes)-1]; run.load.phase == phaseLoaded {
-		for agent := range run.load.values.agents {
-			change.MaxStep = max(change.MaxStep, int32(run.load.values.agents[agent].clock))
+	if run.load.phase == phaseLoaded {
+		for _, change := range entry.GetModelChanges()[len(previous.GetModelChanges()):] {
+			for agent := range run.load.values.agents {
+				change.MaxStep = max(change.MaxStep, int32(run.load.values.agents[agent].clock))
+			}
 		}
 	}
 	core.addHold(run, 1)

@@ -139,7 +139,7 @@ func buildTrailer(
 	}
 	if run.GetRewindGeneration() != earlierRun.GetRewindGeneration() || mayHaveForked(earlierShards, shards) ||
 		run.GetSpec().GetSteps() != earlierRun.GetSpec().GetSteps() ||
-		len(run.GetModelChanges()) != len(earlierRun.GetModelChanges()) {
+		len(run.ListAnswerChanges()) != len(earlierRun.ListAnswerChanges()) {
 		return nil, errHistoryChanged
 	}
 	wasRunning := slices.Contains([]pb.RunState{earlierRun.GetState(), run.GetState()}, pb.RunState_RUN_STATE_RUNNING)

@@ -95,7 +95,9 @@ func (service *Service) ControlRun(ctx context.Context, request *pb.ControlRunRe
 			step := world.Step(request.GetPauseStep())
 			return coordinator.PauseStepRequested{Request: id, Run: uid, Step: step, Condition: condition}
 		}
-		return coordinator.StateRequested{Request: id, Run: uid, State: state, Condition: condition}
+		return coordinator.StateRequested{
+			Request: id, Run: uid, State: state, AllowsModelChange: request.GetAllowModelChange(), Condition: condition,
+		}
 	})
 	return &emptypb.Empty{}, err
 }

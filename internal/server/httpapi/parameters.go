@@ -27,7 +27,7 @@ var parametersByRoute = map[string][]string{
 	"PUT /v1/runs/{run}/backup":                {"restore_id", "control_version", "request_id"},
 	"POST /v1/runs/{run}/rewind":               {"dry_run", "control_version", "request_id"},
 	"POST /v1/runs/{run}/pause":                {"at_step", "control_version", "request_id"},
-	"POST /v1/runs/{run}/resume":               {"control_version", "request_id"},
+	"POST /v1/runs/{run}/resume":               {"allow_model_change", "control_version", "request_id"},
 	"POST /v1/runs/{run}/cancel":               {"control_version", "request_id"},
 	"POST /v1/runs/{run}/delete":               {"control_version", "request_id"},
 	"GET /v1/cluster/servers":                  {"known_version", "wait"},

@@ -71,7 +71,11 @@ func (handler *handler) newActionServer(action pb.RunAction) serveRunFunc {
 			}
 			control.Action, control.PauseStep = pb.RunAction_RUN_ACTION_SET_PAUSE_STEP, int32(step)
 		}
-		err := handler.forwardControl(request, func(ctx context.Context, condition *pb.ControlCondition) error {
+		var err error
+		if control.AllowModelChange, err = parseBoolParameter(request, "allow_model_change"); err != nil {
+			return err
+		}
+		err = handler.forwardControl(request, func(ctx context.Context, condition *pb.ControlCondition) error {
 			control.Condition = condition
 			_, err := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.ControlRun, control, controlTimeout)
 			return err
@@ -146,7 +150,8 @@ func convertSubmission(response *pb.SubmitResponse) api.Submission {
 	run := response.GetRun()
 	return api.Submission{
 		RunReference: getReference(run), State: stateNames[run.GetState()], Created: response.GetCreated(),
-		RelaxedLimits: response.GetRelaxedLimits(),
+		RelaxedLimits: response.GetRelaxedLimits(), ChangedSettings: response.GetChangedSettings(),
+		KeptParamSteps: response.GetKeptParamSteps(),
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"outstep/internal/rpc/api"
 	"outstep/internal/schedule/coordinator"
 	"outstep/internal/world"
+	"outstep/internal/world/provenance"
 )
 
 const (
@@ -135,6 +136,7 @@ func buildStatus(
 		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{}, Budget: spec.GetModel().GetBudget(),
 	}
+	result.ServiceVersions = provenance.ListServiceVersions(run)
 	result.AgentsDigest = fmt.Sprintf("%x", run.GetAgentsDigest())
 	result.RewindID, result.Labels = formatRewindID(run), spec.GetLabels()
 	result.TimeFraction = result.EstimateTimeFraction()
@@ -155,7 +157,7 @@ func buildStatus(
 	for _, change := range run.GetModelChanges() {
 		result.ModelChanges = append(result.ModelChanges, api.ModelChange{
 			MinStep: world.Step(change.GetMinStep()), MaxStep: world.Step(change.GetMaxStep()),
-			Description: change.GetDescription(),
+			Description: change.GetDescription(), Kind: api.FormatChangeKind(change.GetKind()),
 		})
 	}
 	if activity != nil {

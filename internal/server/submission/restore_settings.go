@@ -15,10 +15,10 @@ func revertLaterChanges(entry, earlier *pb.Run, original, restored *pb.Progress)
 		entry.PauseStep = step
 	}
 	// Only the backups of earlier releases can span a model change.
-	count := len(earlier.GetModelChanges())
-	if len(entry.GetModelChanges()) > count && restored.GetMaxStep() <= entry.GetModelChanges()[count].GetMinStep() {
+	count, changes := len(earlier.ListAnswerChanges()), entry.ListAnswerChanges()
+	if len(changes) > count && restored.GetMaxStep() <= changes[count].GetMinStep() {
 		model := proto.CloneOf(earlier.GetSpec().GetModel())
 		model.Budget = entry.GetSpec().GetModel().GetBudget()
-		entry.Spec.Model, entry.ModelChanges = model, entry.GetModelChanges()[:count]
+		entry.Spec.Model, entry.ModelChanges = model, changes[:count]
 	}
 }

@@ -2,6 +2,7 @@ package submission
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,11 +12,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
 	"outstep/internal/world"
+	"outstep/internal/world/provenance"
 	"outstep/internal/world/settings"
 )
 
@@ -30,7 +31,6 @@ var (
 		"model.openai.stream", "model.openai.allow_prose",
 		"labels",
 		"param_changes", // The coordinator checks their steps.
-		"origin",        // The digest of the agents decides.
 	}
 	answerSettingPrefixes = []string{"model.version", "model.openai", "model.stub"}
 )
@@ -39,13 +39,18 @@ var (
 func (submission *submission) updateRun(
 	ctx context.Context, existing *pb.Run, agentsDigest []byte,
 ) (*pb.SubmitResponse, error) {
+	if submission.header.GetMustBeNew() {
+		return submission.refuseExistingRun(existing)
+	}
 	progress, err := submission.catalog.GetProgress(ctx, existing)
 	if err != nil {
 		return nil, err
 	}
 	var relaxedLimits []string
+	previous := existing.GetSpec()
 	uid := world.RunUID(existing.GetUid())
 	updated, err := submission.catalog.UpdateRun(ctx, uid, submission.condition, func(entry *pb.Run) (err error) {
+		previous = proto.CloneOf(entry.GetSpec())
 		relaxedLimits, err = applyResubmission(entry, progress, submission.header, agentsDigest)
 		if err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
@@ -58,7 +63,18 @@ func (submission *submission) updateRun(
 	if err != nil {
 		return nil, err
 	}
-	return &pb.SubmitResponse{Run: updated, RelaxedLimits: relaxedLimits}, nil
+	response := describeResubmission(previous, updated, submission.header)
+	response.RelaxedLimits = relaxedLimits
+	return response, nil
+}
+
+// refuseExistingRun accepts a run that an earlier attempt of the same request has created.
+func (submission *submission) refuseExistingRun(existing *pb.Run) (*pb.SubmitResponse, error) {
+	if slices.Contains(existing.GetControlRequestIds(), submission.condition.GetRequestId()) {
+		return &pb.SubmitResponse{Run: existing, Created: true}, nil
+	}
+	return nil, status.Errorf(codes.InvalidArgument,
+		"run %q already exists, and --new forbids changing it; use another run id", existing.GetName())
 }
 
 // applyResubmission gives entry the settings of request, or returns an error that names each refused difference.
@@ -95,10 +111,11 @@ func applyResubmission(
 	default:
 		change := &pb.ModelChange{
 			MinStep: progress.GetMinStep(), MaxStep: progress.GetMaxStep(), Description: description,
+			ReplacedSettingsDigest: entry.GetSpec().GetModel().ComputeAnswerDigest(),
 		}
 		// At the pause step, no call of the previous model may be saved, even if a lost worker returns with one.
 		if step := entry.GetPauseStep(); step == 0 || progress.GetMinStep() < step {
-			change.PreviousDigest = entry.GetSpec().GetModel().ComputeAnswerDigest()
+			change.PreviousDigest = change.GetReplacedSettingsDigest()
 		}
 		entry.ModelChanges = append(entry.ModelChanges, change)
 	}
@@ -106,8 +123,13 @@ func applyResubmission(
 	if spec.GetOrigin() == nil {
 		spec.Origin = entry.GetSpec().GetOrigin()
 	}
+	previous := entry.GetSpec()
+	if err := keepParamChanges(previous, spec, request.GetExplicitKeys()); err != nil {
+		return nil, err
+	}
 	relaxedLimits, err = reconcileLimits(entry, spec.GetModel(), request.GetExplicitKeys())
 	entry.Spec = spec
+	provenance.ApplyResubmission(entry, previous.GetModel(), request, progress)
 	return relaxedLimits, err
 }
 
@@ -135,48 +157,58 @@ func formatForkAdvice(entry *pb.Run, progress *pb.Progress) string {
 
 // classifyDifferences describes the changes of fixed settings, and of those that can change answers.
 func classifyDifferences(saved, submitted *pb.RunSpec) (fixedChanges, answerChanges []string) {
-	for _, difference := range listDifferences("", saved.ProtoReflect(), submitted.ProtoReflect()) {
-		isPrefix := func(prefix string) bool { return strings.HasPrefix(difference, prefix) }
-		if slices.ContainsFunc(answerSettingPrefixes, isPrefix) {
-			answerChanges = append(answerChanges, difference)
-		} else {
-			fixedChanges = append(fixedChanges, difference)
+	for _, difference := range listDifferences(saved, submitted) {
+		isPrefix := func(prefix string) bool { return strings.HasPrefix(difference.path, prefix) }
+		switch {
+		case slices.Contains(operationalSettings, difference.path):
+		case slices.ContainsFunc(answerSettingPrefixes, isPrefix):
+			answerChanges = append(answerChanges, difference.text)
+		default:
+			fixedChanges = append(fixedChanges, difference.text)
 		}
 	}
 	return fixedChanges, answerChanges
 }
 
-// listDifferences describes each differing setting that is not operational, beginning with its path.
-func listDifferences(prefix string, saved, submitted protoreflect.Message) (differences []string) {
-	fields := saved.Descriptor().Fields()
-	for index := range fields.Len() {
-		field := fields.Get(index)
-		path, before, after := prefix+string(field.Name()), saved.Get(field), submitted.Get(field)
-		if path == "reused_run" {
-			path = "the origin for from.reuse"
-		}
-		switch {
-		case before.Equal(after) || slices.Contains(operationalSettings, path):
-		case field.IsList() || field.IsMap():
-			differences = append(differences, path+" changed")
-		case field.Message() != nil:
-			differences = append(differences, listDifferences(path+".", before.Message(), after.Message())...)
-		default:
-			differences = append(differences, fmt.Sprintf("%s changed from %s to %s",
-				path, formatSetting(field, before), formatSetting(field, after)))
-		}
+// keepParamChanges adds to submitted each entry of saved for a step that it lacks. A scenario file knows nothing of the
+// entries that an override has added, so only another override removes one.
+func keepParamChanges(saved, submitted *pb.RunSpec, explicitKeys []string) error {
+	if slices.Contains(explicitKeys, "param_changes") {
+		return nil
 	}
-	return differences
+	kept := listOmittedParamChanges(saved, submitted)
+	if len(kept) == 0 {
+		return nil
+	}
+	submitted.ParamChanges = append(submitted.ParamChanges, kept...)
+	slices.SortFunc(submitted.ParamChanges, func(left, right *pb.ParamChange) int {
+		return cmp.Compare(left.GetStep(), right.GetStep())
+	})
+	if err := settings.ValidateSpec(submitted); err != nil {
+		return fmt.Errorf("with the run's earlier entries of param_changes, which only --set removes: %w", err)
+	}
+	return nil
 }
 
-func formatSetting(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
-	switch field.Kind() {
-	case protoreflect.StringKind, protoreflect.BytesKind:
-		return fmt.Sprintf("%.200q", value.Interface())
-	case protoreflect.EnumKind:
-		name := string(field.Enum().Values().ByNumber(value.Enum()).Name())
-		return strings.ToLower(name[strings.LastIndexByte(name, '_')+1:])
-	default:
-		return value.String()
+func listOmittedParamChanges(saved, submitted *pb.RunSpec) []*pb.ParamChange {
+	submittedParams := indexParams(submitted)
+	return slices.DeleteFunc(slices.Clone(saved.GetParamChanges()), func(change *pb.ParamChange) bool {
+		return submittedParams[change.GetStep()] != ""
+	})
+}
+
+// describeResubmission tells the user what request has made of the settings previous.
+func describeResubmission(previous *pb.RunSpec, updated *pb.Run, request *pb.SubmitRequest) *pb.SubmitResponse {
+	response := &pb.SubmitResponse{Run: updated}
+	for _, difference := range listDifferences(previous, updated.GetSpec()) {
+		if difference.path != "model.urls" || !request.GetHasGeneratedUrls() {
+			response.ChangedSettings = append(response.ChangedSettings, difference.text)
+		}
 	}
+	if !request.GetIsBudgetOnly() {
+		for _, kept := range listOmittedParamChanges(updated.GetSpec(), request.GetSpec()) {
+			response.KeptParamSteps = append(response.KeptParamSteps, kept.GetStep())
+		}
+	}
+	return response
 }

@@ -2,9 +2,11 @@ package submission
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"outstep/internal/pb"
 )
@@ -31,7 +33,8 @@ func TestAResubmissionChangesOnlyPermittedSettings(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Empty(t, relaxedLimits)
-	require.Empty(t, entry.GetModelChanges())
+	require.Empty(t, entry.ListAnswerChanges())
+	require.Equal(t, "model.urls changed from [http://a] to [http://b]", entry.GetModelChanges()[0].GetDescription())
 	require.Equal(t, []string{"http://b"}, entry.GetSpec().GetModel().GetUrls())
 
 	changePrompt := func(spec *pb.RunSpec) { spec.Model.Openai.Prompt = "new" }
@@ -119,4 +122,44 @@ func TestNamingOneBudgetDoesNotRemoveAnotherWithThatPrefix(t *testing.T) {
 	require.ErrorContains(t, err, "--set model.budget.tokens.input=5")
 	_, err = reconcileLimits(run, &pb.Model{}, []string{"model.budget"})
 	require.NoError(t, err)
+}
+
+func TestAnEntryOfParamChangesIsRemovedOnlyByName(t *testing.T) {
+	event, otherEvent := &pb.ParamChange{Step: 35, Params: `{"fire":true}`}, &pb.ParamChange{Step: 20, Params: "1"}
+	keptStepsByKey := map[string][]int32{"model.budget.calls": {35}, "params": {35}, "param_changes": nil}
+	for key, expectedSteps := range keptStepsByKey {
+		entry := &pb.Run{State: paused, Spec: newTestSpec(1, 50)}
+		entry.Spec.ParamChanges = []*pb.ParamChange{event}
+		previous := proto.CloneOf(entry.GetSpec())
+		request := &pb.SubmitRequest{Spec: newTestSpec(1, 50), ExplicitKeys: []string{key}}
+		request.Spec.ParamChanges = []*pb.ParamChange{otherEvent}
+		_, err := applyResubmission(entry, &pb.Progress{}, request, nil)
+		require.NoError(t, err, key)
+		require.Len(t, entry.GetSpec().GetParamChanges(), 1+len(expectedSteps), key)
+		require.EqualValues(t, 20, entry.GetSpec().GetParamChanges()[0].GetStep(), key)
+		require.Equal(t, expectedSteps, describeResubmission(previous, entry, request).GetKeptParamSteps(), key)
+	}
+}
+
+func TestAResubmissionDescribesEverySettingThatItChanges(t *testing.T) {
+	previous := &pb.RunSpec{Steps: 5, ParamChanges: []*pb.ParamChange{{Step: 3, Params: "1"}}, Model: &pb.Model{
+		Urls: []string{"http://user:secret@a"}, Timeout: durationpb.New(time.Minute), HedgeBudget: 0.1,
+		Budget: map[string]float64{"tokens": 2e7, "calls": 1}, Openai: &pb.OpenAI{ServedModels: []string{"small"}},
+	}}
+	updated := &pb.RunSpec{Steps: 6, ParamChanges: []*pb.ParamChange{{Step: 4}}, Model: &pb.Model{
+		Urls: []string{"http://b"}, Timeout: durationpb.New(time.Second), Openai: &pb.OpenAI{},
+		Budget:        map[string]float64{"tokens": 1e7, "calls": 1},
+		DispatchOrder: pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP,
+	}}
+	require.Equal(t, []string{
+		"steps changed from 5 to 6",
+		`model.openai.served_models changed from ["small"] to []`,
+		"model.timeout changed from 1m0s to 1s",
+		"model.budget.tokens changed from 20000000 to 10000000",
+		"model.hedging.budget changed from 0.1 to 0",
+		"model.dispatch_order changed from auto to lowest_step",
+		"param_changes at step 3 changed from 1 to none",
+		"param_changes at step 4 changed from none to null",
+		"model.urls changed from [http://REDACTED@a] to [http://b]",
+	}, describeResubmission(previous, &pb.Run{Spec: updated}, &pb.SubmitRequest{Spec: updated}).GetChangedSettings())
 }

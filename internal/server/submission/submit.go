@@ -15,6 +15,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/internal/world/provenance"
 	"outstep/internal/world/settings"
 )
 
@@ -88,6 +89,7 @@ func (submission *submission) execute(ctx context.Context) (*pb.SubmitResponse, 
 	}
 	entry = proto.CloneOf(entry)
 	entry.State, entry.AgentsDigest = pb.RunState_RUN_STATE_RUNNING, digest
+	provenance.ApplySubmission(entry, header)
 	visible, err := catalog.PutRun(ctx, entry, submission.condition)
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ type validity uint8
 const (
 	validityConfirmed  validity = iota // the input matches the saved history of call.generation
 	validityPredicted                  // waiting for the coordinator's confirmation
-	validityUnverified                 // from an earlier session; waiting for a recheck
+	validityUnverified                 // from an earlier session, or of an unlisted responder; waiting for a recheck
 	validityAborted                    // the result is never saved
 )
 
@@ -21,10 +21,11 @@ const (
 type call struct {
 	*Task
 	validity validity
-	// generation and shard apply while validity is validityConfirmed. A recheck replaces the task's.
-	generation uint64
-	shard      *shard
-	recheck    *Task // in progress, or nil
+	// These three apply while validity is validityConfirmed. A recheck replaces the task's.
+	description *pb.Run
+	generation  uint64
+	shard       *shard
+	recheck     *Task // in progress, or nil
 
 	// requestDigest is set with hasBegun, in BeginCall.
 	requestDigest uint64
@@ -33,7 +34,8 @@ type call struct {
 	// blockedBarrier is the first barrier that the call still delays, or 0.
 	blockedBarrier uint64
 
-	report *pb.CallReport
+	report    *pb.CallReport
+	responder *pb.Responder
 	// record is set from a successful FinishCall until it is saved or the call is aborted.
 	record []byte
 	// isRecordHeld is set if the ActionSave for record follows TakeMessage instead of FinishCall.
@@ -58,7 +60,9 @@ func (table *Table) AddTask(task *Task) {
 }
 
 func (table *Table) addCall(task *Task) {
-	added := &call{Task: task, generation: task.Generation, shard: table.getShard(task.Shard)}
+	added := &call{
+		Task: task, description: task.Description, generation: task.Generation, shard: table.getShard(task.Shard),
+	}
 	if task.Predicted {
 		added.validity = validityPredicted
 	}
@@ -154,6 +158,9 @@ func (table *Table) FinishCall(task *Task, report *pb.CallReport, record []byte)
 	call.report = report
 	if call.validity != validityAborted {
 		call.record = record
+	}
+	if call.hasUnlistedResult() {
+		report.Responder = call.responder
 	}
 	if record == nil && report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
 		// The coordinator may respond by backing off or by avoiding this worker.

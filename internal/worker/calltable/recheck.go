@@ -33,6 +33,7 @@ func (table *Table) FinishRecheck(recheck *Task, requestDigest uint64) {
 	}
 	table.endRecheck(call)
 	call.validity, call.generation, call.shard = validityConfirmed, recheck.Generation, table.getShard(recheck.Shard)
+	call.description = recheck.Description
 	table.saveIfConfirmed(call)
 }
 

@@ -117,6 +117,7 @@ func (table *Table) TakeMessage() *pb.WorkerMessage {
 	clear(table.finished)
 	table.finished, table.discardedIDs = table.finished[:0], nil
 	message.ReturnedRecheckIds, table.returnedRecheckIDs = table.returnedRecheckIDs, nil
+	message.HeldResults, table.heldResults = table.heldResults, nil
 	if table.barrierCallCount == 0 {
 		message.Barrier, table.barrier = table.barrier, 0
 	}
@@ -159,5 +160,6 @@ func (table *Table) EndSession() {
 	}
 	table.finished = slices.DeleteFunc(table.finished, func(call *call) bool { return call.phase == phaseReported })
 	table.discardedIDs, table.returnedRecheckIDs, table.barrier, table.barrierCallCount = nil, nil, 0, 0
+	table.heldResults = nil
 	clear(table.shards)
 }

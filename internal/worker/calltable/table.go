@@ -58,6 +58,8 @@ type Task struct {
 	// ModelDigest is ComputeAnswerDigest of the run's model, and ModelChanges is the run's list.
 	ModelDigest  uint64
 	ModelChanges []*pb.ModelChange
+	// Description is the run's, as the coordinator sent it before the task.
+	Description *pb.Run
 
 	// QueuedBytes is the memory of the input as received. RequestBytes is an
 	// upper bound of the size of the request, with the values still to be fetched.
@@ -139,6 +141,7 @@ type Table struct {
 	// finished holds the calls in phaseFinished.
 	finished                         []*call
 	discardedIDs, returnedRecheckIDs []uint64
+	heldResults                      []*pb.HeldResult
 	// barrier is the newest barrier not yet echoed, or 0. barrierCallCount calls block it.
 	barrier          uint64
 	barrierCallCount int

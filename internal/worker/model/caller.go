@@ -41,6 +41,8 @@ type Attempt struct {
 	Token string
 	// PreviousError is the Outstep-Previous-Error header, unless empty. It may be any text.
 	PreviousError string
+	// Kind is the Outstep-Attempt-Kind header, which an ordinary call lacks.
+	Kind string
 	// BeforeSend, unless nil, is called with Result.InputDigest before any connection is
 	// used. If it returns false, nothing is sent and the outcome is OUTCOME_CANCELED.
 	// If it returns true, its owner must call cancel: to abort the attempt, or when
@@ -78,6 +80,8 @@ type Result struct {
 	// With kind openai, RequestedModel is the rendered model.openai.model, and ServedModel is the name in the
 	// response, which may be empty.
 	RequestedModel, ServedModel string
+	// ServiceVersion is the Outstep-Service-Version header, or empty.
+	ServiceVersion string
 	// InputDigest is world.ComputeDigest of the request body.
 	InputDigest uint64
 	Latency     time.Duration
@@ -206,10 +210,8 @@ func (caller *Caller) callService(
 ) (Result, *Error) {
 	received, failure := caller.postRequest(ctx, target, attempt, body, digest)
 	if failure != nil {
-		if failure.MayBeBilled() {
-			reported, _ := caller.parseResponse(failure.Response, attempt) // only the usage matters
-			failure.Usage = reported.Usage
-		}
+		reported, _ := caller.parseResponse(failure.Response, attempt) // only the usage matters
+		failure.Usage = reported.Usage
 		return Result{}, failure
 	}
 	result, err := caller.parseResponse(received.body, attempt)
@@ -220,6 +222,7 @@ func (caller *Caller) callService(
 		return Result{}, classifyBodyError(target, received, result.Usage, err)
 	}
 	releaseResponseBody(received.body)
+	result.ServiceVersion = target.readServiceVersion(received.header)
 	return result, nil
 }
 

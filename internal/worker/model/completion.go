@@ -64,9 +64,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		} else if failure.Status == http.StatusInternalServerError || failure.Status == http.StatusNotImplemented {
 			failure.Message = openai.SuggestSetting(failure.Response) + failure.Message
 		}
-		if failure.MayBeBilled() {
-			failure.Usage = openai.ParseUsage(failure.Response)
-		}
+		failure.Usage = openai.ParseUsage(failure.Response)
 		return Result{}, failure
 	}
 	attempt.waitForProbes(ctx, func(bool) <-chan struct{} { return pending.FindDecidingProbe(received.body) })
@@ -91,6 +89,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		return Result{}, failure
 	}
 	result.Usage, result.RequestedModel, result.ServedModel = usage, pending.RequestedModel, pending.ServedModel
+	result.ServiceVersion = target.readServiceVersion(received.header)
 	return result, nil
 }
 

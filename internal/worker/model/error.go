@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -52,7 +53,8 @@ func newCanceledError(mayBeBilled bool) *Error {
 
 // MayBeBilled is false if the service is known not to have executed the attempt.
 func (failure *Error) MayBeBilled() bool {
-	return (&pb.CallReport{Outcome: failure.Outcome, Unbilled: failure.Unbilled}).MayBeBilled()
+	return (&pb.CallReport{Outcome: failure.Outcome, Unbilled: failure.Unbilled}).MayBeBilled() ||
+		slices.ContainsFunc(failure.Usage, func(usage world.Usage) bool { return usage.Amount != 0 })
 }
 
 // sanitize establishes the invariants of Message and Response. Redaction precedes

@@ -162,6 +162,9 @@ func (caller *Caller) buildHeader(target *endpoint, attempt *Attempt, bodyDigest
 	if caller.stubParameters != "" {
 		header["Outstep-Stub"] = values[5:6]
 	}
+	if attempt.Kind != "" {
+		header.Set("Outstep-Attempt-Kind", attempt.Kind)
+	}
 	if attempt.PreviousError != "" {
 		header.Set("Outstep-Previous-Error", escapeHeaderValue(attempt.PreviousError))
 	}
