@@ -103,14 +103,24 @@ func (run *Run) CountUnmeasuredCalls(progress *Progress) int64 {
 	return max(0, run.CountCalls(progress)-max(0, measuredCount))
 }
 
-// CheckBudgets returns an error that names the first budget that allows no further call.
+// CheckMaxAgents returns an error if the run has had more ids than max_agents.
+func (run *Run) CheckMaxAgents(progress *Progress) error {
+	spec := run.GetSpec()
+	if count := spec.GetAgentCount() + progress.GetBirthCount(); spec.HasBirths() && count > spec.GetMaxAgents() {
+		return fmt.Errorf("the run has had %d agents, but max_agents is %d; raise it and submit the scenario again",
+			count, spec.GetMaxAgents())
+	}
+	return nil
+}
+
+// CheckBudgets returns an error that names the first budget that allows no further call, or max_agents.
 func (run *Run) CheckBudgets(progress *Progress) error {
 	for _, name := range slices.Sorted(maps.Keys(run.GetSpec().GetModel().GetBudget())) {
 		if spending := run.ComputeSpending(name, progress); spending.IsExhausted() {
 			return errors.New(spending.FormatExhaustion())
 		}
 	}
-	return nil
+	return run.CheckMaxAgents(progress)
 }
 
 // Spending compares one usage total with its budget.

@@ -1,6 +1,10 @@
 package world
 
-import "fmt"
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+)
 
 // GetInboxCursor returns a key that separates the agent's delivered messages from its undelivered ones, once the
 // record is saved. The inbox of its next call, at step s, is the first MaxInboxCount messages from that key on that
@@ -42,6 +46,12 @@ func ComputeRecheckDigest(requestDigest uint64, inboxBacklog MessageKey) uint64 
 type Message struct {
 	MessageKey
 	Body []byte
+}
+
+// CompareMessages orders messages as an inbox does, also if their bodies are envelopes.
+func CompareMessages(a, b Message) int {
+	senderOrder := bytes.Compare(DecodeEnvelope(a.Body).From, DecodeEnvelope(b.Body).From)
+	return cmp.Or(cmp.Compare(a.Step, b.Step), senderOrder, a.Compare(b.MessageKey))
 }
 
 // RemoteInput is the part of a step's input that only a run with attributes or lookahead has.

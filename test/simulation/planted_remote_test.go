@@ -92,11 +92,12 @@ var plantedRemoteBugs = []plantedBug{
 
 	{
 		"remote: message wakes late", "schedule/coordinator/remote.go",
-		"(recipient, saved.Step+table.lookahead)", "(recipient, saved.Step+table.lookahead+1)", "missed wake",
+		"(recipient, message.Step+table.lookahead)", "(recipient, message.Step+table.lookahead+1)", "missed wake",
 	},
 	{
 		"remote: message wakes early", "schedule/coordinator/remote.go",
-		"(recipient, saved.Step+table.lookahead)", "(recipient, saved.Step+table.lookahead-1)", "call of an idle step",
+		"(recipient, message.Step+table.lookahead)", "(recipient, message.Step+table.lookahead-1)",
+		"call of an idle step",
 	},
 	{
 		"remote: message delivered early", "schedule/coordinator/mailbox.go",

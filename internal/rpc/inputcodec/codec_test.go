@@ -65,7 +65,7 @@ func TestCodec_SessionRoundTrip(t *testing.T) {
 				agents = append(agents, world.Neighbor{Agent: state.Agent, State: visible})
 			}
 			private := states[len(states)-1].Public
-			input := Input{agents[0].State, private, agents[1:], nil}
+			input := Input{State: agents[0].State, Private: private, Neighbors: agents[1:]}
 			encoder.SkipsTable = random.IntN(10) == 0
 			encoded := encodeInput(encoder, uid, ids, agents[0].Agent, input)
 			decoded, err := decoder.Decode(encoded)

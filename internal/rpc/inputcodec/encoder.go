@@ -47,6 +47,16 @@ type Input struct {
 	Private   world.Value
 	Neighbors []world.Neighbor
 	Remote    *world.RemoteInput // may be nil
+	// IDs replaces the run's ids if it has births. It has those of Neighbors, and then that of the agent.
+	IDs []string
+}
+
+// getID returns the id of the neighbor at index, or that of the input's agent for an index of len(Neighbors).
+func (input *Input) getID(ids []string, index int, agent world.AgentIndex) string {
+	if input.IDs != nil {
+		return input.IDs[index]
+	}
+	return ids[agent]
 }
 
 // Encoder encodes the inputs of one session. The session's Decoder must receive
@@ -67,17 +77,17 @@ func (encoder *Encoder) AppendInput(
 	buffer []byte, uid world.RunUID, ids []string, agent world.AgentIndex, input Input,
 ) []byte {
 	output := &writer{buffer: buffer}
-	output.appendState(agent, ids[agent], input.State)
+	output.appendState(agent, input.getID(ids, len(input.Neighbors), agent), input.State)
 	if isInline := output.appendValue(&input.Private); !isInline {
 		output.buffer = binary.LittleEndian.AppendUint64(output.buffer, input.Private.Digest)
 	}
 	output.appendNumber(len(input.Neighbors))
 	if len(input.Neighbors) < minCachedNeighborCount {
-		for _, neighbor := range input.Neighbors {
-			output.appendState(neighbor.Agent, ids[neighbor.Agent], neighbor.State)
+		for index, neighbor := range input.Neighbors {
+			output.appendState(neighbor.Agent, input.getID(ids, index, neighbor.Agent), neighbor.State)
 		}
 	} else {
-		encoder.appendUpdates(output, uid, ids, input.Neighbors)
+		encoder.appendUpdates(output, uid, ids, &input)
 	}
 	if input.Remote != nil {
 		encoder.appendRemote(output, uid, ids, input.Remote)
@@ -85,14 +95,15 @@ func (encoder *Encoder) AppendInput(
 	return output.buffer
 }
 
-func (encoder *Encoder) appendUpdates(output *writer, uid world.RunUID, ids []string, neighbors []world.Neighbor) {
+func (encoder *Encoder) appendUpdates(output *writer, uid world.RunUID, ids []string, input *Input) {
+	neighbors := input.Neighbors
 	if encoder.SkipsTable {
 		encoder.table = nil // These updates overwrite entry 0.
 		for index := range neighbors {
 			preloadNeighbors(ids, neighbors, index)
 			neighbor := &neighbors[index]
 			output.buffer = binary.LittleEndian.AppendUint16(output.buffer, flagReplaced)
-			output.appendState(neighbor.Agent, ids[neighbor.Agent], neighbor.State)
+			output.appendState(neighbor.Agent, input.getID(ids, index, neighbor.Agent), neighbor.State)
 		}
 		return
 	}
@@ -108,9 +119,10 @@ func (encoder *Encoder) appendUpdates(output *writer, uid world.RunUID, ids []st
 		header := uint16(entryIndex << flagBitCount)
 		flagsOffset := len(output.buffer)
 		output.buffer = binary.LittleEndian.AppendUint16(output.buffer, header)
-		if previous.key != current.key {
+		// With births, the index may have passed to another agent, whose public value is then of a later step.
+		if previous.key != current.key || input.IDs != nil && previous.publicStep != current.publicStep {
 			output.buffer[flagsOffset] |= flagReplaced
-			output.appendState(neighbor.Agent, ids[neighbor.Agent], neighbor.State)
+			output.appendState(neighbor.Agent, input.getID(ids, index, neighbor.Agent), neighbor.State)
 			continue
 		}
 		if previous.position != current.position {

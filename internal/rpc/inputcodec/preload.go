@@ -7,9 +7,13 @@ import (
 
 // Each id and value that AppendInput copies lies behind two pointers, which miss the CPU
 // caches in a large run. These functions are consecutive stages for cpucache.RunAhead.
+// They skip a run with births, which passes no ids.
 
 // PreloadHeaders loads the pointers to the ids and public values of an input.
 func PreloadHeaders(ids []string, agent world.AgentIndex, input Input) {
+	if ids == nil {
+		return
+	}
 	cpucache.Load(&ids[agent])
 	cpucache.Load(input.State.Public)
 	if input.Remote != nil {
@@ -22,6 +26,9 @@ func PreloadHeaders(ids []string, agent world.AgentIndex, input Input) {
 
 // PreloadBytes loads the ids and values of an input.
 func PreloadBytes(ids []string, agent world.AgentIndex, input Input) {
+	if ids == nil {
+		return
+	}
 	cpucache.LoadString(ids[agent])
 	cpucache.LoadSlice(input.State.Public.Bytes)
 	cpucache.LoadSlice(input.Private.Bytes)
@@ -35,6 +42,9 @@ func PreloadBytes(ids []string, agent world.AgentIndex, input Input) {
 
 // preloadNeighbors precedes the encoding of each neighbor of a large input that uses no table.
 func preloadNeighbors(ids []string, neighbors []world.Neighbor, index int) {
+	if ids == nil {
+		return
+	}
 	cpucache.RunAhead(neighbors, index,
 		func(neighbor *world.Neighbor) { preloadNeighborHeaders(ids, neighbor) },
 		func(neighbor *world.Neighbor) { preloadNeighborBytes(ids, neighbor) })

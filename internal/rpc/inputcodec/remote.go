@@ -45,9 +45,14 @@ func (encoder *Encoder) appendRemote(output *writer, uid world.RunUID, ids []str
 	}
 	output.appendNumber(len(input.Inbox) << 1)
 	for _, message := range input.Inbox {
-		appendField(output, ids[message.Agent])
+		envelope := world.DecodeEnvelope(message.Body)
+		if envelope.From != nil {
+			appendField(output, envelope.From)
+		} else {
+			appendField(output, ids[message.Agent])
+		}
 		output.appendNumber(int(message.Step))
-		appendField(output, message.Body)
+		appendField(output, envelope.Body)
 	}
 }
 

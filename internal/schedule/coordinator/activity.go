@@ -23,7 +23,7 @@ func (core *Core) SumClocks() (sum int64) {
 		if run.load.phase != phaseLoaded {
 			continue
 		}
-		for agent := range world.AgentIndex(len(run.load.ids)) {
+		for agent := range world.AgentIndex(len(run.load.values.agents)) {
 			sum += int64(run.schedule.GetClock(agent))
 		}
 	}
@@ -59,7 +59,7 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 	}
 	if failure, ok := run.schedule.FindCurrentFailure(); ok {
 		activity.CurrentFailure = &pb.Failure{
-			Message: failure.Message, AgentId: run.load.ids[failure.Agent], Step: int32(failure.Step),
+			Message: failure.Message, AgentId: run.load.getID(failure.Agent), Step: int32(failure.Step),
 			Age: durationpb.New(now - failure.Time),
 		}
 	} else if message := run.schedule.DescribeUnusableLimit(); message != "" {
@@ -78,7 +78,7 @@ func (core *Core) ExplainAgent(now time.Duration, uid world.RunUID, agent world.
 	if err != nil {
 		return nil, err
 	}
-	if agent < 0 || int(agent) >= len(run.load.ids) {
+	if agent < 0 || int(agent) >= len(run.load.values.agents) || !run.schedule.IsLiving(agent) {
 		return nil, catalog.NewRefusal(catalog.NotFound, "the run has no agent with index %d", agent)
 	}
 	var chain []*pb.StepStatus
@@ -120,10 +120,19 @@ func (core *Core) GetLiveMap(uid world.RunUID, firstAgent world.AgentIndex, maxC
 	if err != nil {
 		return nil, err
 	}
-	count := min(maxCount, len(run.load.ids)-int(firstAgent))
+	count := min(maxCount, len(run.load.values.agents)-int(firstAgent))
 	liveMap := &pb.LiveMap{X: make([]int32, count), Y: make([]int32, count), Clocks: make([]int32, count)}
 	liveMap.Rooms = map[int32][]byte{}
+	if run.load.values.hasBirths() {
+		liveMap.Ids = make([]string, count)
+	}
 	for index := range world.AgentIndex(count) {
+		if !run.schedule.IsLiving(firstAgent + index) {
+			continue
+		}
+		if liveMap.Ids != nil {
+			liveMap.Ids[index] = run.load.getID(firstAgent + index)
+		}
 		if agents := run.load.values.remote.agents; agents != nil {
 			if room, _, _ := agents[firstAgent+index].attributes.Split(); room != nil {
 				liveMap.Rooms[int32(firstAgent+index)] = room
@@ -163,7 +172,7 @@ func (run *activeRun) convertStepStatus(step dispatch.StepStatus) *pb.StepStatus
 		step.Step, step.Phase = step.Step+1, dispatch.PhasePaused
 	}
 	return &pb.StepStatus{
-		AgentId: run.load.ids[step.Agent], Step: int32(step.Step), Phase: string(step.Phase),
+		AgentId: run.load.getID(step.Agent), Step: int32(step.Step), Phase: string(step.Phase),
 		Worker: step.WorkerName, Age: durationpb.New(step.Age), FailureCount: int32(step.FailureCount),
 		RetryDelay: durationpb.New(step.RetryDelay), Cause: run.schedule.GetWaitCause(step),
 	}

@@ -11,7 +11,7 @@ import (
 	"outstep/internal/world"
 )
 
-// SavedStep is the part of a record that scheduling needs. It owns its bytes, except Attributes and Send.
+// SavedStep is the part of a record that scheduling needs. It owns its bytes, except Attributes, Send and ID.
 type SavedStep struct {
 	world.AgentStep
 	Position        world.Position
@@ -23,6 +23,9 @@ type SavedStep struct {
 	InboxBacklog    world.MessageKey
 	// Latency is 0 if unknown.
 	Latency time.Duration
+	// Only a run with births has these.
+	ID                 []byte
+	IsBirth, IsRemoved bool
 }
 
 func (saved *SavedStep) getLastStep() world.Step { return saved.Step + max(saved.IdleStepCount-1, 0) }
@@ -42,6 +45,7 @@ func AppendSteps(steps []SavedStep, batch []byte) (_ []SavedStep, err error) {
 		steps = append(steps, SavedStep{
 			record.AgentStep, record.Position, public, private, record.IdleStepCount, record.Idle,
 			record.Attributes, record.Send, record.InboxBacklog, record.Latency,
+			record.ID, record.IsBirth(), record.IsRemoved,
 		})
 	}
 	return steps, nil
@@ -56,6 +60,9 @@ type boardUpdate struct {
 	idle    *world.IdlePeriod
 	// attributes is nil unless the room or follows change.
 	attributes *world.Attributes
+	// id is set in a run with births, if the scoreboard lacks the agent.
+	id        string
+	isRemoved bool
 }
 
 // clone returns an update that does not point into its SavedStep.
@@ -77,11 +84,18 @@ type board interface {
 	AdvanceIdle(saved world.AgentStep) bool
 	SetAttributes(agent world.AgentIndex, attributes world.Attributes)
 	SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod)
+	IsLiving(agent world.AgentIndex) bool
+	AddChild(first world.AgentStep, id string, state world.State) bool
+	RemoveAgent(agent world.AgentIndex)
 }
 
 // applyTo advances target. It returns "" unless the update contradicts a step that target has derived.
 func (update *boardUpdate) applyTo(target board) (mismatch string) {
 	switch {
+	case update.id != "" && target.AddChild(update.AgentStep, update.id, update.state):
+		update.completeState(target)
+	case update.id != "" || !target.IsLiving(update.Agent):
+		return fmt.Sprintf("disagrees on whether agent %d exists at step %d", update.Agent, update.Step)
 	case update.isSpan && target.AdvanceIdle(update.AgentStep):
 	case !update.isSpan && target.GetClock(update.Agent) < update.Step:
 		if run, isRun := target.(*dispatch.Run); isRun {
@@ -104,6 +118,9 @@ func (update *boardUpdate) completeState(target board) {
 	if update.idle != nil {
 		target.SetIdlePeriod(update.Agent, *update.idle)
 	}
+	if update.isRemoved {
+		target.RemoveAgent(update.Agent)
+	}
 }
 
 // shardView is the state of one shard as of the last applied message of its stream.
@@ -122,6 +139,7 @@ type feed struct {
 	reopening  reopeningState
 	lossChecks []*lossCheck
 	spans      spanQueue
+	reuseStep  reuseStepState
 }
 
 func (core *Core) followShard(run *activeRun, shard int, knownClocks []byte) {
@@ -212,12 +230,17 @@ func (view *shardView) acceptSteps(
 		saved := &steps[index]
 		clock := values.agents[saved.Agent].clock
 		last := world.AgentStep{Agent: saved.Agent, Step: saved.getLastStep()}
-		if last.Step <= clock {
+		beginsLife := saved.IsBirth || saved.ID != nil && saved.Step == values.firstStep
+		switch {
+		case last.Step <= clock:
 			continue
-		} else if saved.Step > clock+1 {
+		case beginsLife:
+			values.beginLife(saved)
+		case saved.Step > clock+1:
 			return fmt.Sprintf("skipped from step %d to step %d of agent %d", clock, saved.Step, saved.Agent)
+		default:
+			view.savedStepCount += int64(last.Step - clock)
 		}
-		view.savedStepCount += int64(last.Step - clock)
 		update := boardUpdate{
 			AgentStep: last, state: values.addStep(saved), latency: saved.Latency, isSpan: saved.IdleStepCount > 0,
 		}
@@ -226,6 +249,13 @@ func (view *shardView) acceptSteps(
 		}
 		if saved.Idle.IsDeclared() && (!update.isSpan || saved.Step == values.firstStep) {
 			update.idle = &saved.Idle
+		}
+		if beginsLife {
+			update.id = values.ids[saved.Agent]
+		}
+		if saved.IsRemoved {
+			update.isRemoved = true
+			values.endLife(last)
 		}
 		if mismatch := apply(update); mismatch != "" {
 			return mismatch
@@ -245,7 +275,12 @@ func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (mi
 		run.lastSaveTime = core.now
 		return mismatch
 	}
-	defer load.values.remote.updateBoard(load.board)
+	if load.values.hasBirths() {
+		count := sortBirthsFirst(event.Steps)
+		load.values.reserveAgents(count)
+		run.schedule.ReserveAgents(count)
+	}
+	defer load.values.updateBoard(load.board)
 	return load.feeds[shard].acceptSteps(load.values, event.Steps, event.Progress, run.preloadSteps, apply)
 }
 
@@ -285,9 +320,12 @@ func (core *Core) observeProgress(run *activeRun) {
 	}
 	progress := run.load.sumProgress()
 	run.schedule.SetProgress(progress)
-	run.cache.observeProgress(progress, run.description.GetSpec().GetAgentCount())
+	run.cache.observeProgress(progress, int32(run.load.board.CountLiving()))
 	core.updateStandby(run, progress)
-	if lowestClock == run.schedule.GetLastStep() {
+	if run.load.values.hasBirths() {
+		core.observePopulation(run, progress)
+	}
+	if lowestClock == run.schedule.GetLastStep() || run.hasEnded() {
 		core.stopAtLastStep(run)
 	}
 }

@@ -59,7 +59,7 @@ func (box *mailbox) addMessage(message world.Message, overdueStep world.Step, bu
 	case message.Body == nil || size > *budget || len(box.messages) == maxHeldMessageCount:
 		box.dropMessagesBelow(message.Step+1, budget)
 	default:
-		index, _ := slices.BinarySearchFunc(box.messages, message.MessageKey, world.Message.Compare)
+		index, _ := slices.BinarySearchFunc(box.messages, message, world.CompareMessages)
 		message.Body = bytes.Clone(message.Body)
 		box.messages = slices.Insert(box.messages, index, message)
 		*budget -= size

@@ -39,6 +39,8 @@ type Mirror struct {
 	board                        *scoreboard.Scoreboard
 	missingCount                 int
 	initialUpdates, laterUpdates []boardUpdate
+	// groupers is nil unless the run has births. It is indexed by shard, and missingCount then counts shards.
+	groupers []stepGrouper
 
 	inconsistency *Inconsistency
 
@@ -56,10 +58,15 @@ func NewMirror(config MirrorConfig) *Mirror {
 	values.prefixMoveCount = values.pathMargin + cmp.Or(config.pathPolicy, defaultPathPolicy).StepsPerLoad +
 		max(config.MinStep-1-firstStep, 0)
 	values.remote = newRemoteTable(config.Spec, firstStep)
-	return &Mirror{
+	mirror := &Mirror{
 		values: values, config: config, shards: make([]shardView, config.ShardCount), missingCount: agentCount,
 		initialUpdates: make([]boardUpdate, agentCount),
 	}
+	if config.Spec.HasBirths() {
+		values.ids = make([]string, agentCount)
+		mirror.groupers, mirror.missingCount = make([]stepGrouper, config.ShardCount), config.ShardCount
+	}
+	return mirror
 }
 
 // GetFirstStep returns the step at which each stream must begin.
@@ -80,7 +87,9 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 	} else {
 		mismatch = mirror.checkStandbyLag(progress)
 	}
-	if mismatch == "" {
+	if mismatch == "" && mirror.values.hasBirths() {
+		mismatch = mirror.applyStepsWithBirths(shard, steps, progress)
+	} else if mismatch == "" {
 		apply := func(update boardUpdate) string {
 			if update.Step == mirror.GetFirstStep() {
 				view.savedStepCount += int64(update.Step) - int64(mirror.config.Spec.GetFirstStep()) - 1
@@ -100,7 +109,7 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 	if mirror.board.NeedsReload() && mirror.config.Generation == 0 {
 		return errFollowedStateDiscarded
 	}
-	mirror.values.remote.updateBoard(mirror.board)
+	mirror.values.updateBoard(mirror.board)
 	mirror.board.TrimHistories()
 	mirror.values.releaseReplaced(mirror.board.GetLowestSavedClock())
 	if err := mirror.values.checkPathCoverage(mirror.board.GetLowestSavedClock()); err != nil {
@@ -113,9 +122,8 @@ func (mirror *Mirror) addUpdate(update boardUpdate) {
 	switch {
 	case update.Step == mirror.GetFirstStep():
 		mirror.initialUpdates[update.Agent] = update.clone()
-		mirror.missingCount--
-		if mirror.missingCount == 0 {
-			mirror.buildBoard()
+		if !mirror.values.hasBirths() {
+			mirror.countInitialPart()
 		}
 	case mirror.board == nil:
 		mirror.laterUpdates = append(mirror.laterUpdates, update.clone())
@@ -127,14 +135,25 @@ func (mirror *Mirror) addUpdate(update boardUpdate) {
 	}
 }
 
+func (mirror *Mirror) countInitialPart() {
+	mirror.missingCount--
+	if mirror.missingCount == 0 {
+		mirror.buildBoard()
+	}
+}
+
 func (mirror *Mirror) buildBoard() {
+	ids := slices.Clone(mirror.values.ids)
 	spec, states := mirror.config.Spec, make([]world.State, len(mirror.initialUpdates))
 	for agent, update := range mirror.initialUpdates {
 		states[agent] = update.state
+		if ids != nil {
+			ids[agent] = update.id
+		}
 	}
 	mirror.board = scoreboard.New(scoreboard.Config{
 		Rules: spec.GetRules(), FirstStep: mirror.GetFirstStep(), LastStep: world.Step(spec.GetSteps()),
-		Execution: mirror.config.Execution, KeepsHistories: mirror.config.keepsHistories,
+		Execution: mirror.config.Execution, KeepsHistories: mirror.config.keepsHistories, IDs: ids,
 	}, states)
 	for _, update := range mirror.initialUpdates {
 		update.completeState(mirror.board)
@@ -158,11 +177,15 @@ func (mirror *Mirror) Finish(load Operation) error {
 	if actual, expected := mirror.config.Spec.GetSteps(), load.Mirror.Spec.GetSteps(); actual != expected {
 		return fmt.Errorf("the standby ends at step %d, but the run at step %d", actual, expected)
 	}
-	if board == nil || getFirstLoadedStep(mirror.config.Spec, board.GetLowestSavedClock()) < firstStep {
+	if board == nil ||
+		board.CountLiving() > 0 && getFirstLoadedStep(mirror.config.Spec, board.GetLowestSavedClock()) < firstStep {
 		return fmt.Errorf("%w: step %d was lost", ErrAbsent, mirror.config.MinStep)
 	}
 	if board.NeedsReload() {
 		return errFollowedStateDiscarded
+	}
+	if board.HasBirths() {
+		board.SetInitialIDs(ids)
 	}
 	if load.PauseStep > 0 {
 		// checkCut derives idle steps, so this precedes it. A clock is higher only after a rollback of the catalog.
@@ -187,6 +210,9 @@ func checkCut(board *scoreboard.Scoreboard, ids []string, shardCount int) *Incon
 	dependent, laggard, found := board.FindMissingDependency()
 	if !found {
 		return nil
+	}
+	if board.HasBirths() {
+		return &Inconsistency{describeLostDependency(board, dependent), lowest}
 	}
 	return &Inconsistency{CommonStep: lowest, Cause: fmt.Sprintf(
 		"step %d of agent %q was computed after step %d of agent %q, which shard %d no longer has",

@@ -41,11 +41,11 @@ type Task struct {
 	// Description is the part of the catalog entry that workers need.
 	Description *pb.Run
 	Generation  uint64
-	// IDs is indexed by agent.
-	IDs       []string
-	State     world.State
-	Private   world.Value
-	Neighbors []world.Neighbor
+	// IDs is indexed by agent. A run with births has inputcodec.Input.IDs instead.
+	IDs, InputIDs []string
+	State         world.State
+	Private       world.Value
+	Neighbors     []world.Neighbor
 	// Remote may be nil.
 	Remote *world.RemoteInput
 	// list, unless nil, and publics yield Neighbors in CompleteTasks.

@@ -108,7 +108,8 @@ func (core *Core) isAtPauseStep(run *activeRun) bool {
 // findStopState returns the state that a loaded run must enter at its current lowest clock.
 func (core *Core) findStopState(run *activeRun) (state pb.RunState, isChange bool) {
 	entry := core.catalog.Get(run.uid)
-	if run.schedule.GetLowestSavedClock() == world.Step(entry.GetSpec().GetSteps()) {
+	if run.schedule.GetLowestSavedClock() == world.Step(entry.GetSpec().GetSteps()) ||
+		run.load.board.CountLiving() == 0 {
 		return pb.RunState_RUN_STATE_COMPLETED, true
 	}
 	return pb.RunState_RUN_STATE_PAUSED, entry.GetState() == pb.RunState_RUN_STATE_RUNNING && core.isAtPauseStep(run)

@@ -75,6 +75,9 @@ func (table *valueTable) preloadRemoteEffects(saved *SavedStep) {
 	}
 	cpucache.LoadSlice(table.remote.agents[saved.Agent].attributes)
 	cpucache.LoadSlice(saved.Attributes)
+	if saved.ID != nil {
+		return
+	}
 	for recipient := range saved.Send.All() {
 		cpucache.Load(&table.agents[recipient])
 		cpucache.Load(&table.remote.agents[recipient])

@@ -18,6 +18,8 @@ type remoteTable struct {
 	totals *totalsTable
 	// dueSteps has the arguments of the calls of Scoreboard.WakeAt that updateBoard has yet to make.
 	dueSteps []world.AgentStep
+	// envelopes has the messages of a run with births that are in no mailbox yet.
+	envelopes []world.Message
 }
 
 // remoteAgent fills one cache line.
@@ -99,11 +101,21 @@ func (table *remoteTable) replaceAttributes(saved *SavedStep) *world.Attributes 
 func (table *remoteTable) addMessages(saved *SavedStep, recipients []agentValues, budget *byteBudget) {
 	key := world.MessageKey{AgentStep: saved.AgentStep}
 	for recipient, body := range saved.Send.All() {
-		overdueStep := recipients[recipient].clock - table.lookahead
-		table.agents[recipient].addMessage(world.Message{MessageKey: key, Body: body}, overdueStep, budget)
-		table.addDueStep(recipient, saved.Step+table.lookahead)
+		if message := (world.Message{MessageKey: key, Body: body}); saved.ID != nil {
+			table.envelopes = append(table.envelopes, message)
+		} else {
+			table.addMessage(recipient, recipients[recipient].clock, message, budget)
+		}
 		key.SendIndex++
 	}
+}
+
+// addMessage takes a message to a recipient with the given clock.
+func (table *remoteTable) addMessage(
+	recipient world.AgentIndex, clock world.Step, message world.Message, budget *byteBudget,
+) {
+	table.agents[recipient].addMessage(message, clock-table.lookahead, budget)
+	table.addDueStep(recipient, message.Step+table.lookahead)
 }
 
 // addCarriedKeys takes pb.FollowResponse.CarriedKeys. The messages themselves stay on the shards.
@@ -127,15 +139,19 @@ func (table *remoteTable) addDueStep(agent world.AgentIndex, step world.Step) {
 }
 
 // updateBoard must follow the steps of each feed message, before board releases or derives a step.
-func (table *remoteTable) updateBoard(board *scoreboard.Scoreboard) {
-	if table.lookahead == 0 {
+func (table *valueTable) updateBoard(board *scoreboard.Scoreboard) {
+	remote := &table.remote
+	if remote.lookahead == 0 {
 		return
 	}
-	for _, due := range table.dueSteps {
+	if table.hasBirths() {
+		table.deliverEnvelopes(board)
+	}
+	for _, due := range remote.dueSteps {
 		board.WakeAt(due.Agent, due.Step)
 	}
-	table.dueSteps = table.dueSteps[:0]
-	table.totals.completeSteps(board.GetLowestSavedClock())
+	remote.dueSteps = remote.dueSteps[:0]
+	remote.totals.completeSteps(board.GetLowestSavedClock())
 }
 
 // buildInput returns nil if the run has no remote input. Otherwise it takes the result from the start of slab,

@@ -57,7 +57,7 @@ func (core *Core) activateRun(entry *pb.Run) {
 	if entry.GetSpec().GetReusedRun() != "" {
 		run.reuse, core.reusingRuns = &reuseState{}, append(core.reusingRuns, run)
 	}
-	if int(entry.GetSpec().GetAgentCount()) >= 2*core.regionPolicy.MinAgentCount {
+	if int(entry.GetSpec().GetAgentCount()) >= 2*core.regionPolicy.MinAgentCount && !entry.GetSpec().HasBirths() {
 		core.largeRuns = append(core.largeRuns, run)
 	}
 	core.addHold(run, 0)
@@ -100,5 +100,5 @@ func (run *activeRun) formatPauseReason(pause dispatch.Pause) string {
 	if pause.Step == nil {
 		return pause.Cause
 	}
-	return fmt.Sprintf("agent %q, step %d: %s", run.load.ids[pause.Step.Agent], pause.Step.Step, pause.Cause)
+	return fmt.Sprintf("agent %q, step %d: %s", run.load.getID(pause.Step.Agent), pause.Step.Step, pause.Cause)
 }

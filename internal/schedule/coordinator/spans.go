@@ -60,6 +60,9 @@ func (table *valueTable) appendSpans(buffer []byte, last world.AgentStep) []byte
 			Public: world.Value{Step: values.publicStep}, Private: world.Value{Step: values.private.Step},
 			Idle: cursor.period,
 		}
+		if table.hasBirths() {
+			span.ID = []byte(table.ids[last.Agent])
+		}
 		cursor.advanceTo(min(last.Step, span.Step.GetBlockStart()+world.SpanBlockSteps-1))
 		span.IdleStepCount = cursor.step - span.Step + 1
 		span.Idle.Path = span.Idle.Path[:len(span.Idle.Path)-len(cursor.period.Path)]

@@ -43,12 +43,12 @@ func NewStandbyConfig(
 // applying entries still sends heartbeats, so the standby would retain every later state of the other shards.
 // One span can raise the lowest clock by world.MaxSkew, so a range of twice that does not indicate a lag.
 func (mirror *Mirror) checkStandbyLag(progress *pb.Progress) (mismatch string) {
-	lowestClock := mirror.GetFirstStep()
+	lowestClock, agentCount := mirror.GetFirstStep(), len(mirror.values.agents)
 	if mirror.board != nil {
-		lowestClock = mirror.board.GetLowestSavedClock()
+		lowestClock, agentCount = mirror.board.GetLowestSavedClock(), mirror.board.CountLiving()
 	}
 	lag := int64(world.Step(progress.GetMaxStep()) - lowestClock - 2*world.MaxSkew)
-	if lag*int64(mirror.config.Spec.GetAgentCount()) <= maxStandbyLagStepCount {
+	if lag*int64(agentCount) <= maxStandbyLagStepCount {
 		return ""
 	}
 	return fmt.Sprintf("is at step %d, but another shard's stream at step %d", progress.GetMaxStep(), lowestClock)
@@ -59,6 +59,10 @@ func (core *Core) updateStandby(run *activeRun, progress *pb.Progress) {
 	spec := run.description.GetSpec()
 	loadedStepCount := progress.GetSavedSteps() -
 		int64(progress.GetMinStep()-spec.GetFirstStep()-max(2, spec.GetLookahead()))*int64(spec.GetAgentCount())
+	if spec.HasBirths() { // The saved steps do not tell the mean clock.
+		stepCount := (progress.GetMaxStep()-progress.GetMinStep())/2 + max(2, spec.GetLookahead())
+		loadedStepCount = int64(stepCount) * int64(run.load.board.CountLiving())
+	}
 	loadedStepCount *= int64(min(len(core.runs), maxStandbyShareCount))
 	if loadedStepCount < core.standbyStepCount/2 {
 		core.removeStandby(run.uid)

@@ -73,4 +73,7 @@ func (core *Core) buildTask(task *Task, run *activeRun, start *dispatch.Start) {
 	} else {
 		task.Neighbors = run.schedule.AppendNeighbors(task.Neighbors, start.Agent)
 	}
+	if load.values.hasBirths() {
+		load.values.copyIDs(task)
+	}
 }

@@ -54,6 +54,8 @@ type valueTable struct {
 	agents                      []agentValues
 	publics                     publicTable
 	remote                      remoteTable
+	// ids is nil unless the run has births. It has the id of the latest agent with each index.
+	ids []string
 	// cursors is indexed by agent. It is nil until a step has declared an idle period.
 	cursors []spanCursor
 	// replacedBytes[s] is the size of the public values that were replaced at step
@@ -100,7 +102,7 @@ func (table *valueTable) moveToBudgets(shared *valueBudgets) {
 func (table *valueTable) encodeClocks(shard, shardCount int, firstStep world.Step) []byte {
 	clocks := make([]byte, 0, len(table.agents)/shardCount+1)
 	for agent := shard; agent < len(table.agents); agent += shardCount {
-		clocks = append(clocks, byte(table.agents[agent].clock-firstStep))
+		clocks = append(clocks, byte(max(table.agents[agent].clock-firstStep, 0)))
 	}
 	return clocks
 }

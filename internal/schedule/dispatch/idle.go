@@ -56,10 +56,15 @@ func (run *Run) IsIdleUntil(step world.Step) bool { return run.board.IsIdleUntil
 func (run *Run) estimateCallShare() float64 {
 	const margin = 1.1
 	completeStepCount := float64(run.board.GetLowestSavedClock()-run.firstStep) * float64(len(run.agents))
+	savedStepCount := run.savedStepCount
+	if run.hasBirths { // Neither count has the removed agents.
+		savedStepCount = run.ledger.GetProgress().GetSavedSteps()
+		completeStepCount = float64(savedStepCount)
+	}
 	if completeStepCount == 0 {
 		return 1
 	}
-	return min(1, margin*float64(run.savedStepCount-run.ledger.GetProgress().GetIdleSteps())/completeStepCount)
+	return min(1, margin*float64(savedStepCount-run.ledger.GetProgress().GetIdleSteps())/completeStepCount)
 }
 
 func (run *Run) hasDeferredIdleSteps() bool {

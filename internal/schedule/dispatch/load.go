@@ -18,9 +18,11 @@ type PreparedLoad struct {
 // PrepareLoad needs no dispatcher, so it can run beside one. DrainReady must not have been called
 // on board, whose clocks may differ. The result is its only owner.
 func PrepareLoad(spec *pb.RunSpec, board *scoreboard.Scoreboard) PreparedLoad {
-	prepared := PreparedLoad{board: board, agents: make([]agentState, spec.GetAgentCount())}
-	for agent := range world.AgentIndex(spec.GetAgentCount()) {
-		prepared.savedStepCount += int64(board.GetSavedClock(agent)) - int64(spec.GetFirstStep())
+	prepared := PreparedLoad{board: board, agents: make([]agentState, board.CountIndexes())}
+	for agent := range world.AgentIndex(len(prepared.agents)) {
+		if board.IsLiving(agent) {
+			prepared.savedStepCount += int64(board.GetSavedClock(agent)) - int64(spec.GetFirstStep())
+		}
 		prepared.agents[agent].IsReleased = false // so that the page faults occur outside the dispatcher
 	}
 	return prepared
@@ -40,6 +42,10 @@ func (run *Run) FinishLoad(prepared PreparedLoad) {
 	if run.agents == nil {
 		run.agents = prepared.agents
 	}
+	if run.hasBirths {
+		run.agentCount = int32(run.board.CountLiving())
+		run.ReserveAgents(max(len(run.agents), len(prepared.agents)))
+	}
 	for _, agent := range run.listAgentsWithCalls() {
 		run.settleCalls(agent)
 	}
@@ -49,6 +55,9 @@ func (run *Run) FinishLoad(prepared PreparedLoad) {
 func (run *Run) acceptAnnouncedAgent(agent world.AgentIndex) bool {
 	if run.agents == nil {
 		run.agents = make([]agentState, run.agentCount)
+	}
+	if run.hasBirths && agent < world.MaxAgentCount {
+		run.ReserveAgents(int(agent) + 1)
 	}
 	return 0 <= agent && int(agent) < len(run.agents)
 }

@@ -110,7 +110,7 @@ func (predictor *predictor) appendCandidates(_ time.Duration, candidates []candi
 		}
 		agent, state := world.AgentIndex(index), &run.agents[index]
 		if state.IsReleased || state.calls != nil || run.getNextStep(agent) > run.lastStep || run.board.IsIdle(agent) ||
-			run.reuse.covers(run.getNextStep(agent)) || run.isWithheld(agent) {
+			run.reuse.covers(run.getNextStep(agent)) || run.isWithheld(agent) || !run.IsLiving(agent) {
 			continue
 		}
 		// Searching for laggards is costly, so agents with more slack are considered less often.

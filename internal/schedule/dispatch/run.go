@@ -28,6 +28,7 @@ type Run struct {
 	timeout             time.Duration // of one call
 	rules               world.Rules
 	agentCount          int32
+	hasBirths           bool
 	firstStep, lastStep world.Step
 	// board is nil until Load.
 	board           *scoreboard.Scoreboard
@@ -93,8 +94,8 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	run := &Run{
 		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()), agentCount: spec.GetAgentCount(),
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
-		finalStep: world.Step(spec.GetSteps()),
-		retries:   newRetryTable(), disconnectedCalls: map[*call]struct{}{},
+		finalStep: world.Step(spec.GetSteps()), hasBirths: spec.HasBirths(),
+		retries: newRetryTable(), disconnectedCalls: map[*call]struct{}{},
 		maxSlotCount:      math.MaxInt,
 		routes:            dispatcher.cluster.AddTable(),
 		ledger:            budget.NewLedger(entry),
@@ -161,7 +162,7 @@ func (run *Run) Start() {
 func (run *Run) isRunning() bool { return run.started && !run.paused }
 
 func (run *Run) getRemainingStepCount() int64 {
-	return int64(run.lastStep-run.firstStep)*int64(len(run.agents)) - run.savedStepCount
+	return int64(run.lastStep-run.firstStep)*int64(run.countAgents()) - run.savedStepCount
 }
 
 // SetModel replaces the run's limits, timeouts and budgets.

@@ -140,7 +140,7 @@ func (run *Run) getCriticality(agent world.AgentIndex) float64 {
 // earn in reserveSteps steps, and less near both ends of the run.
 func (speculation *speculation) getThreshold(budget, credit float64) float64 {
 	run := speculation.run
-	stepCount := min(reserveSteps*float64(len(run.agents)), float64(run.getRemainingStepCount())/8)
+	stepCount := min(reserveSteps*float64(run.countAgents()), float64(run.getRemainingStepCount())/8)
 	reserve := budget * min(run.estimateCallShare()*stepCount, float64(run.statistics.StartedCallCount)/4)
 	return max(minThreshold, math.Exp(thresholdGain*(1-credit/max(reserve, 1))), speculation.getSlotThreshold())
 }

@@ -107,13 +107,13 @@ func (run *Run) enforceBudgets() {
 // hasBudgetSurplus reports whether the budgets cover one call besides those of the remaining steps.
 // A step in flight is charged twice, since several of the calls in flight may belong to one step.
 func (run *Run) hasBudgetSurplus() bool {
-	stepCount := run.getRemainingStepCount() + int64(max(0, run.finalStep-run.lastStep))*int64(len(run.agents))
+	stepCount := run.getRemainingStepCount() + int64(max(0, run.finalStep-run.lastStep))*int64(run.countAgents())
 	return run.ledger.CoversCalls(run.estimateCallShare()*float64(stepCount) + 1)
 }
 
 // estimateLastAffordableStep returns the step that all agents can reach within the budgets.
 func (run *Run) estimateLastAffordableStep() world.Step {
-	startedStepCount := float64(run.savedStepCount+int64(run.countCallsInFlight())) / float64(len(run.agents))
+	startedStepCount := float64(run.savedStepCount+int64(run.countCallsInFlight())) / float64(max(1, run.countAgents()))
 	stepCount := min(float64(run.lastStep-run.firstStep), run.ledger.EstimateAffordableSteps(startedStepCount))
 	return run.firstStep + world.Step(stepCount)
 }
@@ -122,7 +122,7 @@ func (run *Run) getDemand() budget.Demand {
 	if !run.isRunning() {
 		return budget.Demand{}
 	}
-	slotCount := min(run.dispatcher.statistics.SlotCount, len(run.agents))
+	slotCount := min(run.dispatcher.statistics.SlotCount, run.countAgents())
 	return budget.Demand{SlotCount: int64(slotCount), RemainingStepCount: run.getRemainingStepCount()}
 }
 

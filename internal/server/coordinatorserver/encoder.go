@@ -100,7 +100,9 @@ func (encoder *messageEncoder) encodeTasks(
 }
 
 func getInput(task *coordinator.Task) inputcodec.Input {
-	return inputcodec.Input{State: task.State, Private: task.Private, Neighbors: task.Neighbors, Remote: task.Remote}
+	return inputcodec.Input{
+		State: task.State, Private: task.Private, Neighbors: task.Neighbors, Remote: task.Remote, IDs: task.InputIDs,
+	}
 }
 
 func preloadInputs(tasks []coordinator.Task, index int) {
