@@ -19,4 +19,6 @@ above step 0, in the belief that a refusal would strand such forks, but the over
 **Test.** `TestAnExistingForkAcceptsOnlyItsOwnOriginAndEdits`, `TestForkOfAnEarlierReleaseRefusesAnotherOrigin` and
 `TestForkOfAnEarlierReleaseRefusesFewerEdits`.
 
-**Remaining.** An older fork with `reuse` still continues, and cannot compare its edits. `TestReusingForkOfAnEarlierReleaseRefusesFewerEdits` is expected to fail.
+**With `reuse`.** Such a fork at first continued with a notice and ignored the removal of edits, because servers compare `from.run` with the reused run
+and so refused the override. The command now sends the saved name with the override, and refuses the fork without it
+(`TestReusingForkOfAnEarlierReleaseRefusesFewerEdits`).

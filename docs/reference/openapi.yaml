@@ -527,6 +527,7 @@ components:
         time_fraction: {type: number, description: The estimated share of the run's time that the saved steps have taken}
         stalled_seconds: {type: number}
         usage: {type: object, additionalProperties: {type: number}}
+        usage_incomplete: {type: boolean, description: "An earlier release limited the run to 256 usage names, which it has reached. An export has all usage."}
         first_step: {type: integer}
         pause_step: {type: integer, description: "The step at which every agent stops, or 0"}
         width: {type: integer}

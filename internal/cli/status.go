@@ -100,6 +100,10 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 	if status.PauseStep > 0 {
 		rows = append(rows, []string{"Pause step", fmt.Sprint(status.PauseStep)})
 	}
+	if status.IsUsageIncomplete {
+		rows = append(rows, []string{"Usage totals", "incomplete: an earlier release limited this run to 256 names; " +
+			"sum the usage field of an export"})
+	}
 	if len(status.RerunUsage) > 0 {
 		rows = append(rows, []string{"Rerun usage", formatUsage(status.RerunUsage)})
 	}

@@ -109,16 +109,14 @@ func (submission *submission) findSnapshotSource(
 				Run: origin.ID, Uid: origin.UID, RewindId: origin.RewindID, EditsDigest: editsDigest,
 				WakeTest: saved.GetWakeTest(),
 			}
+		} else if from.Reuse { // The fork continues from its own copy, and keeps its origin.
+			submission.Spec.ReusedRun = savedSpec.GetReusedRun()
 		}
 		return origin, isNew, nil
-	case hasCopy && saved == nil && savedSpec.GetReusedRun() == "":
+	case hasCopy && saved == nil:
 		return nil, false, newInputError("run %q exists, and nothing shows that it is a fork of %q, whose step %d is "+
 			"gone; use another run id, or continue that run with --set from.run=%[1]s",
 			existing.ID, from.Run, from.Step)
-	case hasCopy && saved == nil: // Servers compare from.run with the reused run, so it cannot be overridden.
-		submission.command.PrintErrf("Run %q continues from its own step %d. It has not recorded its origin, "+
-			"so from.edits cannot be compared.\n", existing.ID, from.Step)
-		return existing, false, nil
 	case hasCopy && saved.GetRun() == from.Run:
 		return nil, false, newInputError("run %q exists with a different scenario: "+
 			"the agents differ in their from.edits; use another run id", existing.ID)

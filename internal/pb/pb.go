@@ -131,6 +131,7 @@ func SumProgress(shards []*Progress) *Progress {
 		total.RewoundSteps += shard.GetRewoundSteps()
 		total.BirthCount += shard.GetBirthCount()
 		total.RemovalCount += shard.GetRemovalCount()
+		total.IsUsageIncomplete = total.IsUsageIncomplete || shard.GetIsUsageIncomplete()
 		for name, amount := range shard.GetUsage() {
 			total.Usage[name] += amount
 		}

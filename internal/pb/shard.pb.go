@@ -489,6 +489,8 @@ type Progress struct {
 	// Excludes the initial records.
 	SavedSteps int64              `protobuf:"varint,3,opt,name=saved_steps,json=savedSteps,proto3" json:"saved_steps,omitempty"`
 	Usage      map[string]float64 `protobuf:"bytes,4,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Only from GetProgress: usage has as many names as an earlier release allowed the run, and so may lack others.
+	IsUsageIncomplete bool `protobuf:"varint,70,opt,name=is_usage_incomplete,json=isUsageIncomplete,proto3" json:"is_usage_incomplete,omitempty"`
 	// The last generation of the lineage, or 0.
 	Generation uint64 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// That generation's reopening_number.
@@ -570,6 +572,13 @@ func (x *Progress) GetUsage() map[string]float64 {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Progress) GetIsUsageIncomplete() bool {
+	if x != nil {
+		return x.IsUsageIncomplete
+	}
+	return false
 }
 
 func (x *Progress) GetGeneration() uint64 {
@@ -1979,13 +1988,14 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\x12!\n" +
 	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\x12\x1f\n" +
 	"\vallow_stale\x18\x06 \x01(\bR\n" +
-	"allowStale\"\xe3\x04\n" +
+	"allowStale\"\x93\x05\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +
 	"\vsaved_steps\x18\x03 \x01(\x03R\n" +
 	"savedSteps\x125\n" +
-	"\x05usage\x18\x04 \x03(\v2\x1f.outstep.v1.Progress.UsageEntryR\x05usage\x12\x1e\n" +
+	"\x05usage\x18\x04 \x03(\v2\x1f.outstep.v1.Progress.UsageEntryR\x05usage\x12.\n" +
+	"\x13is_usage_incomplete\x18F \x01(\bR\x11isUsageIncomplete\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x06R\n" +
 	"generation\x12)\n" +

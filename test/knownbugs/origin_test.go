@@ -93,8 +93,11 @@ func TestForkOfAnEarlierReleaseRefusesAnotherOrigin(t *testing.T) {
 
 func TestReusingForkOfAnEarlierReleaseRefusesFewerEdits(t *testing.T) {
 	c := startWithEarlierFork(t, true)
-	c.runCommand("submit", "fork.json")
-	require.Equal(t, exitBadInput, c.tryCommand("submit", "fork.json", "--set", "from.run=other").exitCode)
-	result := c.tryCommand("submit", "fork.json", "--set", "from.edits=null")
-	require.Equal(knownbug.ExpectFailure(t), exitBadInput, result.exitCode, result.stderr)
+	for _, override := range []string{"from.run=other", "from.edits=null"} {
+		result := c.tryCommand("submit", "fork.json", "--set", override)
+		require.Equal(t, exitBadInput, result.exitCode, result.stderr)
+		require.Contains(t, result.stderr, "--set from.run=fork")
+	}
+	c.runCommand("submit", "fork.json", "--set", "from.run=fork", "--set", "steps=3")
+	c.runCommand("wait", "fork")
 }

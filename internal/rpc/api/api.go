@@ -73,6 +73,8 @@ type RunStatus struct {
 	StalledSeconds float64            `json:"stalled_seconds"`
 	Usage          map[string]float64 `json:"usage"`
 
+	// IsUsageIncomplete is set if Usage may lack names, because an earlier release has created the run.
+	IsUsageIncomplete bool `json:"usage_incomplete"`
 	// IdleSteps, ReusedSteps and SkippedSteps are the disjoint parts of SavedSteps that took no call.
 	IdleSteps        int64         `json:"idle_steps"`
 	ReusedSteps      int64         `json:"reused_steps"`

@@ -136,6 +136,7 @@ func buildStatus(
 		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{}, Budget: spec.GetModel().GetBudget(),
 	}
+	result.IsUsageIncomplete = progress.GetIsUsageIncomplete()
 	result.ServiceVersions = provenance.ListServiceVersions(run)
 	result.AgentsDigest = fmt.Sprintf("%x", run.GetAgentsDigest())
 	result.RewindID, result.Labels = formatRewindID(run), spec.GetLabels()

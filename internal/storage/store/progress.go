@@ -14,6 +14,7 @@ import (
 func (store *Store) GetProgress(uid world.RunUID) (progress *pb.Progress, err error) {
 	err = store.inspectRun(uid, func(run *run) error {
 		progress = run.buildProgress(store.appliedTerm)
+		progress.IsUsageIncomplete = run.definition.GetMaxUsageNames() == 0 && len(progress.GetUsage()) >= MaxUsageNames
 		if progress.GetGeneration() != 0 {
 			progress.Lineage = run.published.lineage
 		}
