@@ -66,6 +66,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [many-worker-tests](many-worker-tests.md): reaching the modes of a large cluster in small tests, and two ways to throttle a server.
 - [hung-disks](hung-disks.md): telling a hung disk from slow ones and a busy CPU, and suspending its replicas.
 - [corruption-repair](corruption-repair.md): refilling damaged files from peers, logs with holes, and what Pebble does with corruption.
+- [digests](digests.md): how a replica verifies itself, and the comparisons and votes that this replaced.
 - [raft-membership](raft-membership.md): a Raft id for each disk, configuration changes, and losing a majority.
 - [history-integrity](history-integrity.md): never continuing from steps that a rollback discarded.
 - [backup](backup.md): copying a run consistently while it advances.

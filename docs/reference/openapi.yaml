@@ -720,7 +720,7 @@ components:
         moving: {type: boolean}
         tolerated_failures: {type: integer, description: "Further voters whose failure leaves a majority, or -1 without one"}
         corrupt_replicas: {type: array, items: {$ref: "#/components/schemas/CorruptReplica"}}
-        conflict: {type: string, description: "Unless empty, how the replicas differ without an intact majority"}
+        conflict: {type: string, description: "Unless empty, how the replicas differ in data of an earlier release"}
         scrub_time: {type: [string, "null"], format: date-time, description: The earliest end of the last passes over the shard}
     CorruptReplica:
       type: object
@@ -744,7 +744,7 @@ components:
         shard_count: {type: integer}
         compared_shard_count: {type: integer}
         compared_bytes: {type: integer, description: "Uncompressed, on one replica of each shard"}
-        changing_range_count: {type: integer, description: Ranges that could not be compared because runs were writing them}
+        changing_range_count: {type: integer, deprecated: true, description: Always 0}
         findings: {type: array, items: {type: string}, description: The corruption that the pass has found}
         omissions: {type: array, items: {type: string}, description: What it could not check}
     ServerAddress:

@@ -30,7 +30,7 @@ func newScrubCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scrub",
 		Short: "Check all stored data for corruption now",
-		Long: `Verify the files of every replica, and compare the replicas of every shard. Corrupt ones are repaired.
+		Long: `Verify the files of every replica, and compare its content with its digests. Corrupt ones are repaired.
 
 Servers do the same in the background, more slowly. Ctrl-C leaves the pass to continue at that rate.
 The exit status is 0 only if every replica was checked, and none was corrupt.`,
@@ -98,9 +98,6 @@ func formatCompared(progress *api.ScrubProgress) string {
 func printScrubReport(output io.Writer, report scrubReport) error {
 	rows := [][]string{
 		{"Verified", formatVerified(&report.ScrubProgress)}, {"Compared", formatCompared(&report.ScrubProgress)},
-	}
-	if count := int(report.ChangingRangeCount); count > 0 {
-		rows = append(rows, []string{"Deferred", english.Plural(count, "range", "") + " that runs were writing"})
 	}
 	rows = append(rows, []string{"Duration", formatSeconds(report.DurationSeconds)})
 	for _, finding := range report.Findings {

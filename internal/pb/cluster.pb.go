@@ -828,6 +828,8 @@ type ServerReport struct {
 	UnreadyShards []int32 `protobuf:"varint,10,rep,packed,name=unready_shards,json=unreadyShards,proto3" json:"unready_shards,omitempty"`
 	// For each replica that waits for data that other servers may hold, the cause and the remedies, by shard.
 	WaitReasons map[int32]string `protobuf:"bytes,11,rep,name=wait_reasons,json=waitReasons,proto3" json:"wait_reasons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For each replica whose content is not known to be correct yet, the pending check, by shard.
+	UnverifiedShards map[int32]string `protobuf:"bytes,30,rep,name=unverified_shards,json=unverifiedShards,proto3" json:"unverified_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The longest duration of its recent and unfinished file operations, rounded down.
 	DiskLatencyNanoseconds int64 `protobuf:"varint,20,opt,name=disk_latency_nanoseconds,json=diskLatencyNanoseconds,proto3" json:"disk_latency_nanoseconds,omitempty"`
 	// Its disk has stopped responding while those of most servers respond, so it counts as failed.
@@ -943,6 +945,13 @@ func (x *ServerReport) GetWaitReasons() map[int32]string {
 	return nil
 }
 
+func (x *ServerReport) GetUnverifiedShards() map[int32]string {
+	if x != nil {
+		return x.UnverifiedShards
+	}
+	return nil
+}
+
 func (x *ServerReport) GetDiskLatencyNanoseconds() int64 {
 	if x != nil {
 		return x.DiskLatencyNanoseconds
@@ -1023,7 +1032,7 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\bdowntime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bdowntime\x120\n" +
 	"\x06report\x18\x04 \x01(\v2\x18.outstep.v1.ServerReportR\x06report\x12\x1f\n" +
 	"\vunheard_ids\x18\x05 \x03(\x04R\n" +
-	"unheardIds\"\xb9\x06\n" +
+	"unheardIds\"\xdb\a\n" +
 	"\fServerReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x19\n" +
@@ -1036,7 +1045,8 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x10corruption_count\x18\t \x01(\x04R\x0fcorruptionCount\x12%\n" +
 	"\x0eunready_shards\x18\n" +
 	" \x03(\x05R\runreadyShards\x12L\n" +
-	"\fwait_reasons\x18\v \x03(\v2).outstep.v1.ServerReport.WaitReasonsEntryR\vwaitReasons\x128\n" +
+	"\fwait_reasons\x18\v \x03(\v2).outstep.v1.ServerReport.WaitReasonsEntryR\vwaitReasons\x12[\n" +
+	"\x11unverified_shards\x18\x1e \x03(\v2..outstep.v1.ServerReport.UnverifiedShardsEntryR\x10unverifiedShards\x128\n" +
 	"\x18disk_latency_nanoseconds\x18\x14 \x01(\x03R\x16diskLatencyNanoseconds\x12 \n" +
 	"\fis_disk_hung\x18\x15 \x01(\bR\n" +
 	"isDiskHung\x1a?\n" +
@@ -1047,6 +1057,9 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
 	"\x10WaitReasonsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aC\n" +
+	"\x15UnverifiedShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*b\n" +
 	"\vServerState\x12\x17\n" +
@@ -1067,7 +1080,7 @@ func file_outstep_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_outstep_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_outstep_v1_cluster_proto_goTypes = []any{
 	(ServerState)(0),            // 0: outstep.v1.ServerState
 	(*ClusterLayout)(nil),       // 1: outstep.v1.ClusterLayout
@@ -1084,7 +1097,8 @@ var file_outstep_v1_cluster_proto_goTypes = []any{
 	nil,                         // 12: outstep.v1.ServerReport.ReplicaBytesEntry
 	nil,                         // 13: outstep.v1.ServerReport.CorruptShardsEntry
 	nil,                         // 14: outstep.v1.ServerReport.WaitReasonsEntry
-	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
+	nil,                         // 15: outstep.v1.ServerReport.UnverifiedShardsEntry
+	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
 }
 var file_outstep_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: outstep.v1.ClusterMap.initial_layout:type_name -> outstep.v1.ClusterLayout
@@ -1095,17 +1109,18 @@ var file_outstep_v1_cluster_proto_depIdxs = []int32{
 	2,  // 5: outstep.v1.InitResponse.map:type_name -> outstep.v1.ClusterMap
 	2,  // 6: outstep.v1.ClusterHealth.map:type_name -> outstep.v1.ClusterMap
 	10, // 7: outstep.v1.ClusterHealth.servers:type_name -> outstep.v1.ServerHealth
-	15, // 8: outstep.v1.ClusterHealth.heal_delay:type_name -> google.protobuf.Duration
-	15, // 9: outstep.v1.ServerHealth.downtime:type_name -> google.protobuf.Duration
+	16, // 8: outstep.v1.ClusterHealth.heal_delay:type_name -> google.protobuf.Duration
+	16, // 9: outstep.v1.ServerHealth.downtime:type_name -> google.protobuf.Duration
 	11, // 10: outstep.v1.ServerHealth.report:type_name -> outstep.v1.ServerReport
 	12, // 11: outstep.v1.ServerReport.replica_bytes:type_name -> outstep.v1.ServerReport.ReplicaBytesEntry
 	13, // 12: outstep.v1.ServerReport.corrupt_shards:type_name -> outstep.v1.ServerReport.CorruptShardsEntry
 	14, // 13: outstep.v1.ServerReport.wait_reasons:type_name -> outstep.v1.ServerReport.WaitReasonsEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 14: outstep.v1.ServerReport.unverified_shards:type_name -> outstep.v1.ServerReport.UnverifiedShardsEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_cluster_proto_init() }
@@ -1120,7 +1135,7 @@ func file_outstep_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_cluster_proto_rawDesc), len(file_outstep_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,8 @@ type Command struct {
 	//	*Command_PutClusterMap
 	//	*Command_PutReopenings
 	//	*Command_PutReuseStep
+	//	*Command_SumDigests
+	//	*Command_ConfirmDigests
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -188,6 +190,24 @@ func (x *Command) GetPutReuseStep() *PutReuseStep {
 	return nil
 }
 
+func (x *Command) GetSumDigests() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SumDigests); ok {
+			return x.SumDigests
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetConfirmDigests() *DigestSum {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ConfirmDigests); ok {
+			return x.ConfirmDigests
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -245,6 +265,16 @@ type Command_PutReuseStep struct {
 	PutReuseStep *PutReuseStep `protobuf:"bytes,60,opt,name=put_reuse_step,json=putReuseStep,proto3,oneof"`
 }
 
+type Command_SumDigests struct {
+	// Makes each replica compute a DigestSum with this random id, at this entry.
+	SumDigests uint64 `protobuf:"fixed64,16,opt,name=sum_digests,json=sumDigests,proto3,oneof"`
+}
+
+type Command_ConfirmDigests struct {
+	// All voters have reported this sum. It ends the DigestMigration of each replica that has computed the same.
+	ConfirmDigests *DigestSum `protobuf:"bytes,17,opt,name=confirm_digests,json=confirmDigests,proto3,oneof"`
+}
+
 func (*Command_SaveRecords) isCommand_Kind() {}
 
 func (*Command_CreateRun) isCommand_Kind() {}
@@ -269,6 +299,63 @@ func (*Command_PutReopenings) isCommand_Kind() {}
 
 func (*Command_PutReuseStep) isCommand_Kind() {}
 
+func (*Command_SumDigests) isCommand_Kind() {}
+
+func (*Command_ConfirmDigests) isCommand_Kind() {}
+
+// DigestSum covers all digests of a record store.
+type DigestSum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestSum) Reset() {
+	*x = DigestSum{}
+	mi := &file_outstep_v1_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestSum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestSum) ProtoMessage() {}
+
+func (x *DigestSum) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestSum.ProtoReflect.Descriptor instead.
+func (*DigestSum) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DigestSum) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DigestSum) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 // PutLedger replaces the ledger of an active run's catalog entry, without rewriting its settings.
 type PutLedger struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +367,7 @@ type PutLedger struct {
 
 func (x *PutLedger) Reset() {
 	*x = PutLedger{}
-	mi := &file_outstep_v1_command_proto_msgTypes[1]
+	mi := &file_outstep_v1_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +379,7 @@ func (x *PutLedger) String() string {
 func (*PutLedger) ProtoMessage() {}
 
 func (x *PutLedger) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[1]
+	mi := &file_outstep_v1_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +392,7 @@ func (x *PutLedger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutLedger.ProtoReflect.Descriptor instead.
 func (*PutLedger) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PutLedger) GetRunUid() uint64 {
@@ -333,7 +420,7 @@ type SaveRecords struct {
 
 func (x *SaveRecords) Reset() {
 	*x = SaveRecords{}
-	mi := &file_outstep_v1_command_proto_msgTypes[2]
+	mi := &file_outstep_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +432,7 @@ func (x *SaveRecords) String() string {
 func (*SaveRecords) ProtoMessage() {}
 
 func (x *SaveRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[2]
+	mi := &file_outstep_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +445,7 @@ func (x *SaveRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveRecords.ProtoReflect.Descriptor instead.
 func (*SaveRecords) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SaveRecords) GetBatches() []*RecordBatch {
@@ -387,7 +474,7 @@ type RecordBatch struct {
 
 func (x *RecordBatch) Reset() {
 	*x = RecordBatch{}
-	mi := &file_outstep_v1_command_proto_msgTypes[3]
+	mi := &file_outstep_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +486,7 @@ func (x *RecordBatch) String() string {
 func (*RecordBatch) ProtoMessage() {}
 
 func (x *RecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[3]
+	mi := &file_outstep_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +499,7 @@ func (x *RecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBatch.ProtoReflect.Descriptor instead.
 func (*RecordBatch) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecordBatch) GetRunUid() uint64 {
@@ -476,7 +563,7 @@ type CreateRun struct {
 
 func (x *CreateRun) Reset() {
 	*x = CreateRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[4]
+	mi := &file_outstep_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +575,7 @@ func (x *CreateRun) String() string {
 func (*CreateRun) ProtoMessage() {}
 
 func (x *CreateRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[4]
+	mi := &file_outstep_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +588,7 @@ func (x *CreateRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRun.ProtoReflect.Descriptor instead.
 func (*CreateRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateRun) GetRunUid() uint64 {
@@ -559,7 +646,7 @@ type PutReuseStep struct {
 
 func (x *PutReuseStep) Reset() {
 	*x = PutReuseStep{}
-	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	mi := &file_outstep_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +658,7 @@ func (x *PutReuseStep) String() string {
 func (*PutReuseStep) ProtoMessage() {}
 
 func (x *PutReuseStep) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	mi := &file_outstep_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +671,7 @@ func (x *PutReuseStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutReuseStep.ProtoReflect.Descriptor instead.
 func (*PutReuseStep) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PutReuseStep) GetRunUid() uint64 {
@@ -623,7 +710,7 @@ type StageAgents struct {
 
 func (x *StageAgents) Reset() {
 	*x = StageAgents{}
-	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +722,7 @@ func (x *StageAgents) String() string {
 func (*StageAgents) ProtoMessage() {}
 
 func (x *StageAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +735,7 @@ func (x *StageAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageAgents.ProtoReflect.Descriptor instead.
 func (*StageAgents) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StageAgents) GetBatch() *RecordBatch {
@@ -704,7 +791,7 @@ type OpenRun struct {
 
 func (x *OpenRun) Reset() {
 	*x = OpenRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +803,7 @@ func (x *OpenRun) String() string {
 func (*OpenRun) ProtoMessage() {}
 
 func (x *OpenRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +816,7 @@ func (x *OpenRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRun.ProtoReflect.Descriptor instead.
 func (*OpenRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenRun) GetRunUid() uint64 {
@@ -786,7 +873,7 @@ type PutReopenings struct {
 
 func (x *PutReopenings) Reset() {
 	*x = PutReopenings{}
-	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +885,7 @@ func (x *PutReopenings) String() string {
 func (*PutReopenings) ProtoMessage() {}
 
 func (x *PutReopenings) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +898,7 @@ func (x *PutReopenings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutReopenings.ProtoReflect.Descriptor instead.
 func (*PutReopenings) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutReopenings) GetRunUid() uint64 {
@@ -849,7 +936,7 @@ type RewindRun struct {
 
 func (x *RewindRun) Reset() {
 	*x = RewindRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[9]
+	mi := &file_outstep_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +948,7 @@ func (x *RewindRun) String() string {
 func (*RewindRun) ProtoMessage() {}
 
 func (x *RewindRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[9]
+	mi := &file_outstep_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +961,7 @@ func (x *RewindRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRun.ProtoReflect.Descriptor instead.
 func (*RewindRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RewindRun) GetRunUid() uint64 {
@@ -919,7 +1006,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_outstep_v1_command_proto_msgTypes[10]
+	mi := &file_outstep_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1018,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[10]
+	mi := &file_outstep_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1031,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -1006,7 +1093,7 @@ type Reopening struct {
 
 func (x *Reopening) Reset() {
 	*x = Reopening{}
-	mi := &file_outstep_v1_command_proto_msgTypes[11]
+	mi := &file_outstep_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1105,7 @@ func (x *Reopening) String() string {
 func (*Reopening) ProtoMessage() {}
 
 func (x *Reopening) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[11]
+	mi := &file_outstep_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1118,7 @@ func (x *Reopening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reopening.ProtoReflect.Descriptor instead.
 func (*Reopening) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reopening) GetShard() int32 {
@@ -1074,7 +1161,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_outstep_v1_command_proto_msgTypes[12]
+	mi := &file_outstep_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1173,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[12]
+	mi := &file_outstep_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1186,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lineage) GetGenerations() []*Generation {
@@ -1130,7 +1217,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_outstep_v1_command_proto_msgTypes[13]
+	mi := &file_outstep_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1229,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[13]
+	mi := &file_outstep_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1242,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Roster) GetWorkerIds() []uint64 {
@@ -1184,7 +1271,7 @@ var File_outstep_v1_command_proto protoreflect.FileDescriptor
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xad\x05\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\x92\x06\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -1202,8 +1289,14 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\x0fput_cluster_map\x18\n" +
 	" \x01(\v2\x16.outstep.v1.ClusterMapH\x00R\rputClusterMap\x12B\n" +
 	"\x0eput_reopenings\x18\x0f \x01(\v2\x19.outstep.v1.PutReopeningsH\x00R\rputReopenings\x12@\n" +
-	"\x0eput_reuse_step\x18< \x01(\v2\x18.outstep.v1.PutReuseStepH\x00R\fputReuseStepB\x06\n" +
-	"\x04kind\"P\n" +
+	"\x0eput_reuse_step\x18< \x01(\v2\x18.outstep.v1.PutReuseStepH\x00R\fputReuseStep\x12!\n" +
+	"\vsum_digests\x18\x10 \x01(\x06H\x00R\n" +
+	"sumDigests\x12@\n" +
+	"\x0fconfirm_digests\x18\x11 \x01(\v2\x15.outstep.v1.DigestSumH\x00R\x0econfirmDigestsB\x06\n" +
+	"\x04kind\"-\n" +
+	"\tDigestSum\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"P\n" +
 	"\tPutLedger\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12*\n" +
 	"\x06ledger\x18\x02 \x01(\v2\x12.outstep.v1.LedgerR\x06ledger\"@\n" +
@@ -1301,55 +1394,57 @@ func file_outstep_v1_command_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_command_proto_rawDescData
 }
 
-var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_outstep_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: outstep.v1.Command
-	(*PutLedger)(nil),     // 1: outstep.v1.PutLedger
-	(*SaveRecords)(nil),   // 2: outstep.v1.SaveRecords
-	(*RecordBatch)(nil),   // 3: outstep.v1.RecordBatch
-	(*CreateRun)(nil),     // 4: outstep.v1.CreateRun
-	(*PutReuseStep)(nil),  // 5: outstep.v1.PutReuseStep
-	(*StageAgents)(nil),   // 6: outstep.v1.StageAgents
-	(*OpenRun)(nil),       // 7: outstep.v1.OpenRun
-	(*PutReopenings)(nil), // 8: outstep.v1.PutReopenings
-	(*RewindRun)(nil),     // 9: outstep.v1.RewindRun
-	(*Generation)(nil),    // 10: outstep.v1.Generation
-	(*Reopening)(nil),     // 11: outstep.v1.Reopening
-	(*Lineage)(nil),       // 12: outstep.v1.Lineage
-	(*Roster)(nil),        // 13: outstep.v1.Roster
-	(*Run)(nil),           // 14: outstep.v1.Run
-	(*ClusterMap)(nil),    // 15: outstep.v1.ClusterMap
-	(*Ledger)(nil),        // 16: outstep.v1.Ledger
-	(*Message)(nil),       // 17: outstep.v1.Message
+	(*DigestSum)(nil),     // 1: outstep.v1.DigestSum
+	(*PutLedger)(nil),     // 2: outstep.v1.PutLedger
+	(*SaveRecords)(nil),   // 3: outstep.v1.SaveRecords
+	(*RecordBatch)(nil),   // 4: outstep.v1.RecordBatch
+	(*CreateRun)(nil),     // 5: outstep.v1.CreateRun
+	(*PutReuseStep)(nil),  // 6: outstep.v1.PutReuseStep
+	(*StageAgents)(nil),   // 7: outstep.v1.StageAgents
+	(*OpenRun)(nil),       // 8: outstep.v1.OpenRun
+	(*PutReopenings)(nil), // 9: outstep.v1.PutReopenings
+	(*RewindRun)(nil),     // 10: outstep.v1.RewindRun
+	(*Generation)(nil),    // 11: outstep.v1.Generation
+	(*Reopening)(nil),     // 12: outstep.v1.Reopening
+	(*Lineage)(nil),       // 13: outstep.v1.Lineage
+	(*Roster)(nil),        // 14: outstep.v1.Roster
+	(*Run)(nil),           // 15: outstep.v1.Run
+	(*ClusterMap)(nil),    // 16: outstep.v1.ClusterMap
+	(*Ledger)(nil),        // 17: outstep.v1.Ledger
+	(*Message)(nil),       // 18: outstep.v1.Message
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
-	2,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
-	4,  // 1: outstep.v1.Command.create_run:type_name -> outstep.v1.CreateRun
-	6,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
-	14, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
-	13, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
-	7,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
-	9,  // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
-	1,  // 7: outstep.v1.Command.put_ledger:type_name -> outstep.v1.PutLedger
-	15, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
-	8,  // 9: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
-	5,  // 10: outstep.v1.Command.put_reuse_step:type_name -> outstep.v1.PutReuseStep
-	16, // 11: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
-	3,  // 12: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
-	3,  // 13: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	17, // 14: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
-	10, // 15: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
-	11, // 16: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
-	10, // 17: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
-	11, // 18: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
-	11, // 19: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
-	10, // 20: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	14, // 21: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
+	5,  // 1: outstep.v1.Command.create_run:type_name -> outstep.v1.CreateRun
+	7,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
+	15, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
+	14, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
+	8,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
+	10, // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
+	2,  // 7: outstep.v1.Command.put_ledger:type_name -> outstep.v1.PutLedger
+	16, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
+	9,  // 9: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
+	6,  // 10: outstep.v1.Command.put_reuse_step:type_name -> outstep.v1.PutReuseStep
+	1,  // 11: outstep.v1.Command.confirm_digests:type_name -> outstep.v1.DigestSum
+	17, // 12: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
+	4,  // 13: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
+	4,  // 14: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
+	18, // 15: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
+	11, // 16: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	12, // 17: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
+	11, // 18: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	12, // 19: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
+	12, // 20: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
+	11, // 21: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	15, // 22: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -1373,6 +1468,8 @@ func file_outstep_v1_command_proto_init() {
 		(*Command_PutClusterMap)(nil),
 		(*Command_PutReopenings)(nil),
 		(*Command_PutReuseStep)(nil),
+		(*Command_SumDigests)(nil),
+		(*Command_ConfirmDigests)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1380,7 +1477,7 @@ func file_outstep_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_command_proto_rawDesc), len(file_outstep_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,12 +29,10 @@ type PageRequest struct {
 	End   []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// The run to which the keys belong, if any.
 	RunUid uint64 `protobuf:"fixed64,4,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
-	// The page has a digest instead of its keys and values.
-	OmitsContent bool `protobuf:"varint,5,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
-	// The replica does not try to catch up first.
-	AllowsStale   bool `protobuf:"varint,6,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The replica fails unless each bucket of the page matches its digest.
+	RequiresDigests bool `protobuf:"varint,7,opt,name=requires_digests,json=requiresDigests,proto3" json:"requires_digests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PageRequest) Reset() {
@@ -95,16 +93,9 @@ func (x *PageRequest) GetRunUid() uint64 {
 	return 0
 }
 
-func (x *PageRequest) GetOmitsContent() bool {
+func (x *PageRequest) GetRequiresDigests() bool {
 	if x != nil {
-		return x.OmitsContent
-	}
-	return false
-}
-
-func (x *PageRequest) GetAllowsStale() bool {
-	if x != nil {
-		return x.AllowsStale
+		return x.RequiresDigests
 	}
 	return false
 }
@@ -113,17 +104,13 @@ func (x *PageRequest) GetAllowsStale() bool {
 // and before a key that the replica cannot read.
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Parallel lists, in key order.
+	// Parallel lists, in key order. The values are as stored, and the receiver verifies their checksums.
 	Keys   [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	Values [][]byte `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
 	End    []byte   `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// These describe the snapshot. run is absent if it does not exist there.
-	AppliedIndex uint64     `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Run          *StoredRun `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
-	// Only with PageRequest.omits_content.
-	Digest uint64 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The indexes of the values that are stored without a checksum, so that their keys may be wrong too. Ascending.
-	LegacyIndexes []int32 `protobuf:"varint,7,rep,packed,name=legacy_indexes,json=legacyIndexes,proto3" json:"legacy_indexes,omitempty"`
+	AppliedIndex  uint64     `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Run           *StoredRun `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,20 +176,6 @@ func (x *Page) GetAppliedIndex() uint64 {
 func (x *Page) GetRun() *StoredRun {
 	if x != nil {
 		return x.Run
-	}
-	return nil
-}
-
-func (x *Page) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
-	}
-	return 0
-}
-
-func (x *Page) GetLegacyIndexes() []int32 {
-	if x != nil {
-		return x.LegacyIndexes
 	}
 	return nil
 }
@@ -334,22 +307,19 @@ var File_outstep_v1_repair_proto protoreflect.FileDescriptor
 const file_outstep_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/repair.proto\x12\n" +
-	"outstep.v1\x1a\x16outstep/v1/store.proto\"\xac\x01\n" +
+	"outstep.v1\x1a\x16outstep/v1/store.proto\"\x9b\x01\n" +
 	"\vPageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x17\n" +
-	"\arun_uid\x18\x04 \x01(\x06R\x06runUid\x12#\n" +
-	"\romits_content\x18\x05 \x01(\bR\fomitsContent\x12!\n" +
-	"\fallows_stale\x18\x06 \x01(\bR\vallowsStale\"\xd1\x01\n" +
+	"\arun_uid\x18\x04 \x01(\x06R\x06runUid\x12)\n" +
+	"\x10requires_digests\x18\a \x01(\bR\x0frequiresDigestsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x9e\x01\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12'\n" +
-	"\x03run\x18\x05 \x01(\v2\x15.outstep.v1.StoredRunR\x03run\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12%\n" +
-	"\x0elegacy_indexes\x18\a \x03(\x05R\rlegacyIndexes\"=\n" +
+	"\x03run\x18\x05 \x01(\v2\x15.outstep.v1.StoredRunR\x03runJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"=\n" +
 	"\x0fLogEntryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\x01\n" +

@@ -1406,16 +1406,10 @@ type CheckpointManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Files []*CheckpointFile      `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	// Both were read after the checkpoint was created.
-	SourceTerm uint64      `protobuf:"varint,2,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
-	History    *LogHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
-	// Another replica has a different value, so the receiver keeps the store that this checkpoint replaces.
-	IsDisputed bool `protobuf:"varint,4,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
-	// They cover those values. Within them, the receiver's own values take precedence.
-	DisputedRanges []*KeyRange `protobuf:"bytes,5,rep,name=disputed_ranges,json=disputedRanges,proto3" json:"disputed_ranges,omitempty"`
-	// The replicas that the source has compared in every page. Any other receiver compares its store by itself.
-	ComparedNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=compared_node_ids,json=comparedNodeIds,proto3" json:"compared_node_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	SourceTerm    uint64      `protobuf:"varint,2,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	History       *LogHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointManifest) Reset() {
@@ -1469,80 +1463,6 @@ func (x *CheckpointManifest) GetHistory() *LogHistory {
 	return nil
 }
 
-func (x *CheckpointManifest) GetIsDisputed() bool {
-	if x != nil {
-		return x.IsDisputed
-	}
-	return false
-}
-
-func (x *CheckpointManifest) GetDisputedRanges() []*KeyRange {
-	if x != nil {
-		return x.DisputedRanges
-	}
-	return nil
-}
-
-func (x *CheckpointManifest) GetComparedNodeIds() []uint64 {
-	if x != nil {
-		return x.ComparedNodeIds
-	}
-	return nil
-}
-
-type KeyRange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	// Exclusive.
-	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeyRange) Reset() {
-	*x = KeyRange{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeyRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeyRange) ProtoMessage() {}
-
-func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
-func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *KeyRange) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *KeyRange) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
 type CheckpointFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1555,7 +1475,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[15]
+	mi := &file_outstep_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1487,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[15]
+	mi := &file_outstep_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1500,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1745,19 +1665,12 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\v2\x1e.outstep.v1.CheckpointManifestR\bmanifest\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xa5\x02\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\x9f\x01\n" +
 	"\x12CheckpointManifest\x120\n" +
 	"\x05files\x18\x01 \x03(\v2\x1a.outstep.v1.CheckpointFileR\x05files\x12\x1f\n" +
 	"\vsource_term\x18\x02 \x01(\x04R\n" +
 	"sourceTerm\x120\n" +
-	"\ahistory\x18\x03 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\x12\x1f\n" +
-	"\vis_disputed\x18\x04 \x01(\bR\n" +
-	"isDisputed\x12=\n" +
-	"\x0fdisputed_ranges\x18\x05 \x03(\v2\x14.outstep.v1.KeyRangeR\x0edisputedRanges\x12*\n" +
-	"\x11compared_node_ids\x18\x06 \x03(\x04R\x0fcomparedNodeIds\"2\n" +
-	"\bKeyRange\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"R\n" +
+	"\ahistory\x18\x03 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistoryJ\x04\b\x04\x10\a\"R\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +
@@ -1782,7 +1695,7 @@ func file_outstep_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_outstep_v1_replication_proto_goTypes = []any{
 	(Admission)(0),             // 0: outstep.v1.Admission
 	(*DeliverRequest)(nil),     // 1: outstep.v1.DeliverRequest
@@ -1799,15 +1712,14 @@ var file_outstep_v1_replication_proto_goTypes = []any{
 	(*CheckpointRequest)(nil),  // 12: outstep.v1.CheckpointRequest
 	(*CheckpointResponse)(nil), // 13: outstep.v1.CheckpointResponse
 	(*CheckpointManifest)(nil), // 14: outstep.v1.CheckpointManifest
-	(*KeyRange)(nil),           // 15: outstep.v1.KeyRange
-	(*CheckpointFile)(nil),     // 16: outstep.v1.CheckpointFile
-	(*StreamHeader)(nil),       // 17: outstep.v1.StreamHeader
-	(*NodeReport)(nil),         // 18: outstep.v1.NodeReport
+	(*CheckpointFile)(nil),     // 15: outstep.v1.CheckpointFile
+	(*StreamHeader)(nil),       // 16: outstep.v1.StreamHeader
+	(*NodeReport)(nil),         // 17: outstep.v1.NodeReport
 }
 var file_outstep_v1_replication_proto_depIdxs = []int32{
-	17, // 0: outstep.v1.DeliverRequest.header:type_name -> outstep.v1.StreamHeader
+	16, // 0: outstep.v1.DeliverRequest.header:type_name -> outstep.v1.StreamHeader
 	2,  // 1: outstep.v1.DeliverRequest.messages:type_name -> outstep.v1.ReplicaMessage
-	18, // 2: outstep.v1.DeliverRequest.report:type_name -> outstep.v1.NodeReport
+	17, // 2: outstep.v1.DeliverRequest.report:type_name -> outstep.v1.NodeReport
 	3,  // 3: outstep.v1.ReplicaMessage.raft:type_name -> outstep.v1.RaftMessage
 	7,  // 4: outstep.v1.ReplicaMessage.status:type_name -> outstep.v1.ReplicaStatus
 	2,  // 5: outstep.v1.ReplicaMessage.relayed:type_name -> outstep.v1.ReplicaMessage
@@ -1821,14 +1733,13 @@ var file_outstep_v1_replication_proto_depIdxs = []int32{
 	8,  // 13: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
 	10, // 14: outstep.v1.LogMetadata.history:type_name -> outstep.v1.LogHistory
 	14, // 15: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
-	16, // 16: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
+	15, // 16: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
 	10, // 17: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.LogHistory
-	15, // 18: outstep.v1.CheckpointManifest.disputed_ranges:type_name -> outstep.v1.KeyRange
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_replication_proto_init() }
@@ -1843,7 +1754,7 @@ func file_outstep_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_replication_proto_rawDesc), len(file_outstep_v1_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,7 +9,6 @@ package pb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -22,369 +21,6 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
-
-// ContentCursor is the start of a range of a record store's keys. The empty cursor starts the first range.
-type ContentCursor struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// If key is within a run's records, the run's highest step when their first range was read. Later steps are left to
-	// the next pass, so a pass ends even if the run grows faster than it is read.
-	LastStep int32 `protobuf:"varint,2,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
-	// Ends a range of records early, if it lies within that range.
-	SplitKey      []byte `protobuf:"bytes,3,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ContentCursor) Reset() {
-	*x = ContentCursor{}
-	mi := &file_outstep_v1_scrub_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ContentCursor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ContentCursor) ProtoMessage() {}
-
-func (x *ContentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_scrub_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ContentCursor.ProtoReflect.Descriptor instead.
-func (*ContentCursor) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *ContentCursor) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *ContentCursor) GetLastStep() int32 {
-	if x != nil {
-		return x.LastStep
-	}
-	return 0
-}
-
-func (x *ContentCursor) GetSplitKey() []byte {
-	if x != nil {
-		return x.SplitKey
-	}
-	return nil
-}
-
-// ContentChecksum covers the keys and values of one range.
-type ContentChecksum struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Checksum uint64                 `protobuf:"fixed64,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// Absent after the last range.
-	Next      *ContentCursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	ReadBytes uint64         `protobuf:"varint,3,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
-	// The fields below identify the state that was read.
-	AppliedIndex uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	// The key prefix, run UID and last rewind of a range of records. Empty for other keys, and while the run is staging.
-	HistoryId []byte `protobuf:"bytes,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// The run's, on this shard.
-	SavedSteps int64 `protobuf:"varint,6,opt,name=saved_steps,json=savedSteps,proto3" json:"saved_steps,omitempty"`
-	// Every agent has saved every step of the range.
-	IsFinal bool `protobuf:"varint,7,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
-	// If only the first part of the range is final, the key at which that part ends.
-	FinalEndKey   []byte `protobuf:"bytes,8,opt,name=final_end_key,json=finalEndKey,proto3" json:"final_end_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ContentChecksum) Reset() {
-	*x = ContentChecksum{}
-	mi := &file_outstep_v1_scrub_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ContentChecksum) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ContentChecksum) ProtoMessage() {}
-
-func (x *ContentChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_scrub_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ContentChecksum.ProtoReflect.Descriptor instead.
-func (*ContentChecksum) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ContentChecksum) GetChecksum() uint64 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
-func (x *ContentChecksum) GetNext() *ContentCursor {
-	if x != nil {
-		return x.Next
-	}
-	return nil
-}
-
-func (x *ContentChecksum) GetReadBytes() uint64 {
-	if x != nil {
-		return x.ReadBytes
-	}
-	return 0
-}
-
-func (x *ContentChecksum) GetAppliedIndex() uint64 {
-	if x != nil {
-		return x.AppliedIndex
-	}
-	return 0
-}
-
-func (x *ContentChecksum) GetHistoryId() []byte {
-	if x != nil {
-		return x.HistoryId
-	}
-	return nil
-}
-
-func (x *ContentChecksum) GetSavedSteps() int64 {
-	if x != nil {
-		return x.SavedSteps
-	}
-	return 0
-}
-
-func (x *ContentChecksum) GetIsFinal() bool {
-	if x != nil {
-		return x.IsFinal
-	}
-	return false
-}
-
-func (x *ContentChecksum) GetFinalEndKey() []byte {
-	if x != nil {
-		return x.FinalEndKey
-	}
-	return nil
-}
-
-type ChecksumRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         int32                  `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Cursor        *ContentCursor         `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	MaxBytes      uint64                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChecksumRequest) Reset() {
-	*x = ChecksumRequest{}
-	mi := &file_outstep_v1_scrub_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChecksumRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChecksumRequest) ProtoMessage() {}
-
-func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_scrub_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
-func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ChecksumRequest) GetShard() int32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ChecksumRequest) GetCursor() *ContentCursor {
-	if x != nil {
-		return x.Cursor
-	}
-	return nil
-}
-
-func (x *ChecksumRequest) GetMaxBytes() uint64 {
-	if x != nil {
-		return x.MaxBytes
-	}
-	return 0
-}
-
-type ChecksumResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Checksum *ContentChecksum       `protobuf:"bytes,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// The time spent on reading, without the wait for the quorum.
-	ReadDuration *durationpb.Duration `protobuf:"bytes,2,opt,name=read_duration,json=readDuration,proto3" json:"read_duration,omitempty"`
-	// Changes when the replica's record store is replaced, but not at a restart.
-	StoreId string `protobuf:"bytes,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// The store began as a checkpoint, so it may have copied wrong content from another replica.
-	IsCopy        bool `protobuf:"varint,4,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChecksumResponse) Reset() {
-	*x = ChecksumResponse{}
-	mi := &file_outstep_v1_scrub_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChecksumResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChecksumResponse) ProtoMessage() {}
-
-func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_scrub_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
-func (*ChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ChecksumResponse) GetChecksum() *ContentChecksum {
-	if x != nil {
-		return x.Checksum
-	}
-	return nil
-}
-
-func (x *ChecksumResponse) GetReadDuration() *durationpb.Duration {
-	if x != nil {
-		return x.ReadDuration
-	}
-	return nil
-}
-
-func (x *ChecksumResponse) GetStoreId() string {
-	if x != nil {
-		return x.StoreId
-	}
-	return ""
-}
-
-func (x *ChecksumResponse) GetIsCopy() bool {
-	if x != nil {
-		return x.IsCopy
-	}
-	return false
-}
-
-type DivergenceReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard int32                  `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Cause string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
-	// The report has no effect on any other store.
-	StoreId       string `protobuf:"bytes,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DivergenceReport) Reset() {
-	*x = DivergenceReport{}
-	mi := &file_outstep_v1_scrub_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DivergenceReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DivergenceReport) ProtoMessage() {}
-
-func (x *DivergenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_scrub_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DivergenceReport.ProtoReflect.Descriptor instead.
-func (*DivergenceReport) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *DivergenceReport) GetShard() int32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *DivergenceReport) GetCause() string {
-	if x != nil {
-		return x.Cause
-	}
-	return ""
-}
-
-func (x *DivergenceReport) GetStoreId() string {
-	if x != nil {
-		return x.StoreId
-	}
-	return ""
-}
 
 // ScrubRequest asks for a pass that begins after the request. It expires unless it is repeated.
 type ScrubRequest struct {
@@ -399,7 +35,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_outstep_v1_scrub_proto_msgTypes[5]
+	mi := &file_outstep_v1_scrub_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +47,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_scrub_proto_msgTypes[5]
+	mi := &file_outstep_v1_scrub_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +60,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ScrubRequest) GetId() uint64 {
@@ -446,17 +82,19 @@ type ScrubState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The verification of the files of each local replica, by shard. The key -1 stands for the server's own files.
 	Verifications map[int32]*ScrubTask `protobuf:"bytes,1,rep,name=verifications,proto3" json:"verifications,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The comparison of the replicas of each shard, which its leader advances and every server passes on.
-	Comparisons map[int32]*ScrubTask `protobuf:"bytes,2,rep,name=comparisons,proto3" json:"comparisons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The last report about each local replica, by shard. It is applied again after a restart.
-	Divergences   map[int32]*DivergenceReport `protobuf:"bytes,3,rep,name=divergences,proto3" json:"divergences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The comparison of the content of each local replica with its digests, by shard.
+	Comparisons map[int32]*ScrubTask `protobuf:"bytes,4,rep,name=comparisons,proto3" json:"comparisons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The state of the digests of each local replica, by shard.
+	DigestReports map[int32]*DigestReport `protobuf:"bytes,5,rep,name=digest_reports,json=digestReports,proto3" json:"digest_reports,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For each shard that the server leads and whose replicas differ in data of an earlier release, how they differ.
+	Conflicts     map[int32]string `protobuf:"bytes,6,rep,name=conflicts,proto3" json:"conflicts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScrubState) Reset() {
 	*x = ScrubState{}
-	mi := &file_outstep_v1_scrub_proto_msgTypes[6]
+	mi := &file_outstep_v1_scrub_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +106,7 @@ func (x *ScrubState) String() string {
 func (*ScrubState) ProtoMessage() {}
 
 func (x *ScrubState) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_scrub_proto_msgTypes[6]
+	mi := &file_outstep_v1_scrub_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +119,7 @@ func (x *ScrubState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubState.ProtoReflect.Descriptor instead.
 func (*ScrubState) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ScrubState) GetVerifications() map[int32]*ScrubTask {
@@ -498,9 +136,79 @@ func (x *ScrubState) GetComparisons() map[int32]*ScrubTask {
 	return nil
 }
 
-func (x *ScrubState) GetDivergences() map[int32]*DivergenceReport {
+func (x *ScrubState) GetDigestReports() map[int32]*DigestReport {
 	if x != nil {
-		return x.Divergences
+		return x.DigestReports
+	}
+	return nil
+}
+
+func (x *ScrubState) GetConflicts() map[int32]string {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
+type DigestReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica has a DigestMigration.
+	IsMigrating bool `protobuf:"varint,1,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`
+	// Some of its keys have no digest yet.
+	IsIncomplete bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// The result of the last Command.sum_digests, once it is computed.
+	Sum           *DigestSum `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestReport) Reset() {
+	*x = DigestReport{}
+	mi := &file_outstep_v1_scrub_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestReport) ProtoMessage() {}
+
+func (x *DigestReport) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_scrub_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
+func (*DigestReport) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DigestReport) GetIsMigrating() bool {
+	if x != nil {
+		return x.IsMigrating
+	}
+	return false
+}
+
+func (x *DigestReport) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *DigestReport) GetSum() *DigestSum {
+	if x != nil {
+		return x.Sum
 	}
 	return nil
 }
@@ -508,26 +216,17 @@ func (x *ScrubState) GetDivergences() map[int32]*DivergenceReport {
 // ScrubTask is an endless series of passes.
 type ScrubTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Grows with every change.
-	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Absent between passes.
 	Current *ScrubPass `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
 	// The last pass that has ended.
-	Previous *ScrubPass `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
-	// The fields below belong to a comparison.
-	// The last conflict of any pass. Only a pass that has compared all voters clears it.
-	Conflict string `protobuf:"bytes,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
-	// The store_ids of the last pass in which all voters agreed.
-	AgreedStoreIds map[uint64]string `protobuf:"bytes,5,rep,name=agreed_store_ids,json=agreedStoreIds,proto3" json:"agreed_store_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The voters at a conflict that have not since agreed with all others in every range. Ascending.
-	DisputedNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=disputed_node_ids,json=disputedNodeIds,proto3" json:"disputed_node_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Previous      *ScrubPass `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScrubTask) Reset() {
 	*x = ScrubTask{}
-	mi := &file_outstep_v1_scrub_proto_msgTypes[7]
+	mi := &file_outstep_v1_scrub_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +238,7 @@ func (x *ScrubTask) String() string {
 func (*ScrubTask) ProtoMessage() {}
 
 func (x *ScrubTask) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_scrub_proto_msgTypes[7]
+	mi := &file_outstep_v1_scrub_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,14 +251,7 @@ func (x *ScrubTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubTask.ProtoReflect.Descriptor instead.
 func (*ScrubTask) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *ScrubTask) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
+	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ScrubTask) GetCurrent() *ScrubPass {
@@ -576,61 +268,23 @@ func (x *ScrubTask) GetPrevious() *ScrubPass {
 	return nil
 }
 
-func (x *ScrubTask) GetConflict() string {
-	if x != nil {
-		return x.Conflict
-	}
-	return ""
-}
-
-func (x *ScrubTask) GetAgreedStoreIds() map[uint64]string {
-	if x != nil {
-		return x.AgreedStoreIds
-	}
-	return nil
-}
-
-func (x *ScrubTask) GetDisputedNodeIds() []uint64 {
-	if x != nil {
-		return x.DisputedNodeIds
-	}
-	return nil
-}
-
 type ScrubPass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The requests that were active when it began.
 	RequestIds []uint64               `protobuf:"fixed64,1,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	StartTime  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	EndTime    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
-	// On one replica.
-	ReadBytes uint64 `protobuf:"varint,4,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
-	// By node id, the evidence against each replica that the pass found corrupt.
-	CorruptionCauses map[uint64]string `protobuf:"bytes,5,rep,name=corruption_causes,json=corruptionCauses,proto3" json:"corruption_causes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Only in a verification.
-	FileCursor string `protobuf:"bytes,6,opt,name=file_cursor,json=fileCursor,proto3" json:"file_cursor,omitempty"`
-	// The fields below belong to a comparison.
-	ContentCursor *ContentCursor `protobuf:"bytes,7,opt,name=content_cursor,json=contentCursor,proto3" json:"content_cursor,omitempty"`
-	// By node id, a range in which the replica differs from the majority. Once its server has been told, the entry
-	// moves to corruption_causes.
-	DivergenceCauses map[uint64]string `protobuf:"bytes,8,rep,name=divergence_causes,json=divergenceCauses,proto3" json:"divergence_causes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Unless empty, says how the replicas differ without an intact majority.
-	Conflict string `protobuf:"bytes,9,opt,name=conflict,proto3" json:"conflict,omitempty"`
-	// The voters that took no part in the comparison of some range.
-	AbsentNodeIds []uint64 `protobuf:"varint,10,rep,packed,name=absent_node_ids,json=absentNodeIds,proto3" json:"absent_node_ids,omitempty"`
-	// Ranges that were skipped, because they changed during every attempt to compare them.
-	ChangingRangeCount uint64 `protobuf:"varint,11,opt,name=changing_range_count,json=changingRangeCount,proto3" json:"changing_range_count,omitempty"`
-	// The last store_id of each replica that has answered, by node id.
-	StoreIds map[uint64]string `protobuf:"bytes,12,rep,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The replicas that are copies and not in agreed_store_ids. Their agreement with their source proves nothing.
-	CopiedNodeIds []uint64 `protobuf:"varint,13,rep,packed,name=copied_node_ids,json=copiedNodeIds,proto3" json:"copied_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadBytes  uint64                 `protobuf:"varint,4,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	Cursor     string                 `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The first corruption that the pass has found, or empty.
+	CorruptionCause string `protobuf:"bytes,14,opt,name=corruption_cause,json=corruptionCause,proto3" json:"corruption_cause,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ScrubPass) Reset() {
 	*x = ScrubPass{}
-	mi := &file_outstep_v1_scrub_proto_msgTypes[8]
+	mi := &file_outstep_v1_scrub_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +296,7 @@ func (x *ScrubPass) String() string {
 func (*ScrubPass) ProtoMessage() {}
 
 func (x *ScrubPass) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_scrub_proto_msgTypes[8]
+	mi := &file_outstep_v1_scrub_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +309,7 @@ func (x *ScrubPass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubPass.ProtoReflect.Descriptor instead.
 func (*ScrubPass) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_scrub_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScrubPass) GetRequestIds() []uint64 {
@@ -686,67 +340,18 @@ func (x *ScrubPass) GetReadBytes() uint64 {
 	return 0
 }
 
-func (x *ScrubPass) GetCorruptionCauses() map[uint64]string {
+func (x *ScrubPass) GetCursor() string {
 	if x != nil {
-		return x.CorruptionCauses
-	}
-	return nil
-}
-
-func (x *ScrubPass) GetFileCursor() string {
-	if x != nil {
-		return x.FileCursor
+		return x.Cursor
 	}
 	return ""
 }
 
-func (x *ScrubPass) GetContentCursor() *ContentCursor {
+func (x *ScrubPass) GetCorruptionCause() string {
 	if x != nil {
-		return x.ContentCursor
-	}
-	return nil
-}
-
-func (x *ScrubPass) GetDivergenceCauses() map[uint64]string {
-	if x != nil {
-		return x.DivergenceCauses
-	}
-	return nil
-}
-
-func (x *ScrubPass) GetConflict() string {
-	if x != nil {
-		return x.Conflict
+		return x.CorruptionCause
 	}
 	return ""
-}
-
-func (x *ScrubPass) GetAbsentNodeIds() []uint64 {
-	if x != nil {
-		return x.AbsentNodeIds
-	}
-	return nil
-}
-
-func (x *ScrubPass) GetChangingRangeCount() uint64 {
-	if x != nil {
-		return x.ChangingRangeCount
-	}
-	return 0
-}
-
-func (x *ScrubPass) GetStoreIds() map[uint64]string {
-	if x != nil {
-		return x.StoreIds
-	}
-	return nil
-}
-
-func (x *ScrubPass) GetCopiedNodeIds() []uint64 {
-	if x != nil {
-		return x.CopiedNodeIds
-	}
-	return nil
 }
 
 var File_outstep_v1_scrub_proto protoreflect.FileDescriptor
@@ -754,63 +359,35 @@ var File_outstep_v1_scrub_proto protoreflect.FileDescriptor
 const file_outstep_v1_scrub_proto_rawDesc = "" +
 	"\n" +
 	"\x16outstep/v1/scrub.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"[\n" +
-	"\rContentCursor\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
-	"\tlast_step\x18\x02 \x01(\x05R\blastStep\x12\x1b\n" +
-	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\x9f\x02\n" +
-	"\x0fContentChecksum\x12\x1a\n" +
-	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\x12-\n" +
-	"\x04next\x18\x02 \x01(\v2\x19.outstep.v1.ContentCursorR\x04next\x12\x1d\n" +
-	"\n" +
-	"read_bytes\x18\x03 \x01(\x04R\treadBytes\x12#\n" +
-	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x1d\n" +
-	"\n" +
-	"history_id\x18\x05 \x01(\fR\thistoryId\x12\x1f\n" +
-	"\vsaved_steps\x18\x06 \x01(\x03R\n" +
-	"savedSteps\x12\x19\n" +
-	"\bis_final\x18\a \x01(\bR\aisFinal\x12\"\n" +
-	"\rfinal_end_key\x18\b \x01(\fR\vfinalEndKey\"w\n" +
-	"\x0fChecksumRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\x05R\x05shard\x121\n" +
-	"\x06cursor\x18\x02 \x01(\v2\x19.outstep.v1.ContentCursorR\x06cursor\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\"\xbf\x01\n" +
-	"\x10ChecksumResponse\x127\n" +
-	"\bchecksum\x18\x01 \x01(\v2\x1b.outstep.v1.ContentChecksumR\bchecksum\x12>\n" +
-	"\rread_duration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\freadDuration\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\tR\astoreId\x12\x17\n" +
-	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"Y\n" +
-	"\x10DivergenceReport\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\tR\astoreId\"7\n" +
+	"outstep.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18outstep/v1/command.proto\"7\n" +
 	"\fScrubRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\ais_fast\x18\x02 \x01(\bR\x06isFast\"\x81\x04\n" +
+	"\ais_fast\x18\x02 \x01(\bR\x06isFast\"\x95\x05\n" +
 	"\n" +
 	"ScrubState\x12O\n" +
 	"\rverifications\x18\x01 \x03(\v2).outstep.v1.ScrubState.VerificationsEntryR\rverifications\x12I\n" +
-	"\vcomparisons\x18\x02 \x03(\v2'.outstep.v1.ScrubState.ComparisonsEntryR\vcomparisons\x12I\n" +
-	"\vdivergences\x18\x03 \x03(\v2'.outstep.v1.ScrubState.DivergencesEntryR\vdivergences\x1aW\n" +
+	"\vcomparisons\x18\x04 \x03(\v2'.outstep.v1.ScrubState.ComparisonsEntryR\vcomparisons\x12P\n" +
+	"\x0edigest_reports\x18\x05 \x03(\v2).outstep.v1.ScrubState.DigestReportsEntryR\rdigestReports\x12C\n" +
+	"\tconflicts\x18\x06 \x03(\v2%.outstep.v1.ScrubState.ConflictsEntryR\tconflicts\x1aW\n" +
 	"\x12VerificationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.outstep.v1.ScrubTaskR\x05value:\x028\x01\x1aU\n" +
 	"\x10ComparisonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.outstep.v1.ScrubTaskR\x05value:\x028\x01\x1a\\\n" +
-	"\x10DivergencesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x05R\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.outstep.v1.DivergenceReportR\x05value:\x028\x01\"\xeb\x02\n" +
-	"\tScrubTask\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.outstep.v1.ScrubTaskR\x05value:\x028\x01\x1aZ\n" +
+	"\x12DigestReportsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.outstep.v1.DigestReportR\x05value:\x028\x01\x1a<\n" +
+	"\x0eConflictsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x7f\n" +
+	"\fDigestReport\x12!\n" +
+	"\fis_migrating\x18\x01 \x01(\bR\visMigrating\x12#\n" +
+	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12'\n" +
+	"\x03sum\x18\x03 \x01(\v2\x15.outstep.v1.DigestSumR\x03sum\"{\n" +
+	"\tScrubTask\x12/\n" +
 	"\acurrent\x18\x02 \x01(\v2\x15.outstep.v1.ScrubPassR\acurrent\x121\n" +
-	"\bprevious\x18\x03 \x01(\v2\x15.outstep.v1.ScrubPassR\bprevious\x12\x1a\n" +
-	"\bconflict\x18\x04 \x01(\tR\bconflict\x12S\n" +
-	"\x10agreed_store_ids\x18\x05 \x03(\v2).outstep.v1.ScrubTask.AgreedStoreIdsEntryR\x0eagreedStoreIds\x12*\n" +
-	"\x11disputed_node_ids\x18\x06 \x03(\x04R\x0fdisputedNodeIds\x1aA\n" +
-	"\x13AgreedStoreIdsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x06\n" +
+	"\bprevious\x18\x03 \x01(\v2\x15.outstep.v1.ScrubPassR\bpreviousJ\x04\b\x01\x10\x02J\x04\b\x04\x10\a\"\x8c\x02\n" +
 	"\tScrubPass\x12\x1f\n" +
 	"\vrequest_ids\x18\x01 \x03(\x06R\n" +
 	"requestIds\x129\n" +
@@ -818,27 +395,9 @@ const file_outstep_v1_scrub_proto_rawDesc = "" +
 	"start_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
 	"\bend_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x12\x1d\n" +
 	"\n" +
-	"read_bytes\x18\x04 \x01(\x04R\treadBytes\x12X\n" +
-	"\x11corruption_causes\x18\x05 \x03(\v2+.outstep.v1.ScrubPass.CorruptionCausesEntryR\x10corruptionCauses\x12\x1f\n" +
-	"\vfile_cursor\x18\x06 \x01(\tR\n" +
-	"fileCursor\x12@\n" +
-	"\x0econtent_cursor\x18\a \x01(\v2\x19.outstep.v1.ContentCursorR\rcontentCursor\x12X\n" +
-	"\x11divergence_causes\x18\b \x03(\v2+.outstep.v1.ScrubPass.DivergenceCausesEntryR\x10divergenceCauses\x12\x1a\n" +
-	"\bconflict\x18\t \x01(\tR\bconflict\x12&\n" +
-	"\x0fabsent_node_ids\x18\n" +
-	" \x03(\x04R\rabsentNodeIds\x120\n" +
-	"\x14changing_range_count\x18\v \x01(\x04R\x12changingRangeCount\x12@\n" +
-	"\tstore_ids\x18\f \x03(\v2#.outstep.v1.ScrubPass.StoreIdsEntryR\bstoreIds\x12&\n" +
-	"\x0fcopied_node_ids\x18\r \x03(\x04R\rcopiedNodeIds\x1aC\n" +
-	"\x15CorruptionCausesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aC\n" +
-	"\x15DivergenceCausesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
-	"\rStoreIdsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x15Z\x13outstep/internal/pbb\x06proto3"
+	"read_bytes\x18\x04 \x01(\x04R\treadBytes\x12\x16\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12)\n" +
+	"\x10corruption_cause\x18\x0e \x01(\tR\x0fcorruptionCauseJ\x04\b\x05\x10\x06J\x04\b\a\x10\x0eB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_scrub_proto_rawDescOnce sync.Once
@@ -852,52 +411,38 @@ func file_outstep_v1_scrub_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_scrub_proto_rawDescData
 }
 
-var file_outstep_v1_scrub_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_outstep_v1_scrub_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_outstep_v1_scrub_proto_goTypes = []any{
-	(*ContentCursor)(nil),         // 0: outstep.v1.ContentCursor
-	(*ContentChecksum)(nil),       // 1: outstep.v1.ContentChecksum
-	(*ChecksumRequest)(nil),       // 2: outstep.v1.ChecksumRequest
-	(*ChecksumResponse)(nil),      // 3: outstep.v1.ChecksumResponse
-	(*DivergenceReport)(nil),      // 4: outstep.v1.DivergenceReport
-	(*ScrubRequest)(nil),          // 5: outstep.v1.ScrubRequest
-	(*ScrubState)(nil),            // 6: outstep.v1.ScrubState
-	(*ScrubTask)(nil),             // 7: outstep.v1.ScrubTask
-	(*ScrubPass)(nil),             // 8: outstep.v1.ScrubPass
-	nil,                           // 9: outstep.v1.ScrubState.VerificationsEntry
-	nil,                           // 10: outstep.v1.ScrubState.ComparisonsEntry
-	nil,                           // 11: outstep.v1.ScrubState.DivergencesEntry
-	nil,                           // 12: outstep.v1.ScrubTask.AgreedStoreIdsEntry
-	nil,                           // 13: outstep.v1.ScrubPass.CorruptionCausesEntry
-	nil,                           // 14: outstep.v1.ScrubPass.DivergenceCausesEntry
-	nil,                           // 15: outstep.v1.ScrubPass.StoreIdsEntry
-	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*ScrubRequest)(nil),          // 0: outstep.v1.ScrubRequest
+	(*ScrubState)(nil),            // 1: outstep.v1.ScrubState
+	(*DigestReport)(nil),          // 2: outstep.v1.DigestReport
+	(*ScrubTask)(nil),             // 3: outstep.v1.ScrubTask
+	(*ScrubPass)(nil),             // 4: outstep.v1.ScrubPass
+	nil,                           // 5: outstep.v1.ScrubState.VerificationsEntry
+	nil,                           // 6: outstep.v1.ScrubState.ComparisonsEntry
+	nil,                           // 7: outstep.v1.ScrubState.DigestReportsEntry
+	nil,                           // 8: outstep.v1.ScrubState.ConflictsEntry
+	(*DigestSum)(nil),             // 9: outstep.v1.DigestSum
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 }
 var file_outstep_v1_scrub_proto_depIdxs = []int32{
-	0,  // 0: outstep.v1.ContentChecksum.next:type_name -> outstep.v1.ContentCursor
-	0,  // 1: outstep.v1.ChecksumRequest.cursor:type_name -> outstep.v1.ContentCursor
-	1,  // 2: outstep.v1.ChecksumResponse.checksum:type_name -> outstep.v1.ContentChecksum
-	16, // 3: outstep.v1.ChecksumResponse.read_duration:type_name -> google.protobuf.Duration
-	9,  // 4: outstep.v1.ScrubState.verifications:type_name -> outstep.v1.ScrubState.VerificationsEntry
-	10, // 5: outstep.v1.ScrubState.comparisons:type_name -> outstep.v1.ScrubState.ComparisonsEntry
-	11, // 6: outstep.v1.ScrubState.divergences:type_name -> outstep.v1.ScrubState.DivergencesEntry
-	8,  // 7: outstep.v1.ScrubTask.current:type_name -> outstep.v1.ScrubPass
-	8,  // 8: outstep.v1.ScrubTask.previous:type_name -> outstep.v1.ScrubPass
-	12, // 9: outstep.v1.ScrubTask.agreed_store_ids:type_name -> outstep.v1.ScrubTask.AgreedStoreIdsEntry
-	17, // 10: outstep.v1.ScrubPass.start_time:type_name -> google.protobuf.Timestamp
-	17, // 11: outstep.v1.ScrubPass.end_time:type_name -> google.protobuf.Timestamp
-	13, // 12: outstep.v1.ScrubPass.corruption_causes:type_name -> outstep.v1.ScrubPass.CorruptionCausesEntry
-	0,  // 13: outstep.v1.ScrubPass.content_cursor:type_name -> outstep.v1.ContentCursor
-	14, // 14: outstep.v1.ScrubPass.divergence_causes:type_name -> outstep.v1.ScrubPass.DivergenceCausesEntry
-	15, // 15: outstep.v1.ScrubPass.store_ids:type_name -> outstep.v1.ScrubPass.StoreIdsEntry
-	7,  // 16: outstep.v1.ScrubState.VerificationsEntry.value:type_name -> outstep.v1.ScrubTask
-	7,  // 17: outstep.v1.ScrubState.ComparisonsEntry.value:type_name -> outstep.v1.ScrubTask
-	4,  // 18: outstep.v1.ScrubState.DivergencesEntry.value:type_name -> outstep.v1.DivergenceReport
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 0: outstep.v1.ScrubState.verifications:type_name -> outstep.v1.ScrubState.VerificationsEntry
+	6,  // 1: outstep.v1.ScrubState.comparisons:type_name -> outstep.v1.ScrubState.ComparisonsEntry
+	7,  // 2: outstep.v1.ScrubState.digest_reports:type_name -> outstep.v1.ScrubState.DigestReportsEntry
+	8,  // 3: outstep.v1.ScrubState.conflicts:type_name -> outstep.v1.ScrubState.ConflictsEntry
+	9,  // 4: outstep.v1.DigestReport.sum:type_name -> outstep.v1.DigestSum
+	4,  // 5: outstep.v1.ScrubTask.current:type_name -> outstep.v1.ScrubPass
+	4,  // 6: outstep.v1.ScrubTask.previous:type_name -> outstep.v1.ScrubPass
+	10, // 7: outstep.v1.ScrubPass.start_time:type_name -> google.protobuf.Timestamp
+	10, // 8: outstep.v1.ScrubPass.end_time:type_name -> google.protobuf.Timestamp
+	3,  // 9: outstep.v1.ScrubState.VerificationsEntry.value:type_name -> outstep.v1.ScrubTask
+	3,  // 10: outstep.v1.ScrubState.ComparisonsEntry.value:type_name -> outstep.v1.ScrubTask
+	2,  // 11: outstep.v1.ScrubState.DigestReportsEntry.value:type_name -> outstep.v1.DigestReport
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_scrub_proto_init() }
@@ -905,13 +450,14 @@ func file_outstep_v1_scrub_proto_init() {
 	if File_outstep_v1_scrub_proto != nil {
 		return
 	}
+	file_outstep_v1_command_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_scrub_proto_rawDesc), len(file_outstep_v1_scrub_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

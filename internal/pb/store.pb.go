@@ -29,9 +29,11 @@ type StoreHeader struct {
 	ShardCount    int32                  `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	AppliedIndex  uint64                 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The term of the entry at applied_index, or 0 if format 1 applied it.
-	AppliedTerm   uint64 `protobuf:"varint,5,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppliedTerm uint64 `protobuf:"varint,5,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// Present from the upgrade to format 5 until all replicas have agreed on the digests of the older data.
+	DigestMigration *DigestMigration `protobuf:"bytes,6,opt,name=digest_migration,json=digestMigration,proto3" json:"digest_migration,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreHeader) Reset() {
@@ -99,6 +101,58 @@ func (x *StoreHeader) GetAppliedTerm() uint64 {
 	return 0
 }
 
+func (x *StoreHeader) GetDigestMigration() *DigestMigration {
+	if x != nil {
+		return x.DigestMigration
+	}
+	return nil
+}
+
+type DigestMigration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest key that has no digest yet.
+	Cursor        []byte `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestMigration) Reset() {
+	*x = DigestMigration{}
+	mi := &file_outstep_v1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestMigration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestMigration) ProtoMessage() {}
+
+func (x *DigestMigration) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestMigration.ProtoReflect.Descriptor instead.
+func (*DigestMigration) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DigestMigration) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 // StoredRun is written with every batch that modifies the run.
 type StoredRun struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -112,13 +166,15 @@ type StoredRun struct {
 	// The highest PutReuseStep.step of the generation reuse_generation.
 	ReuseStep       int32  `protobuf:"varint,60,opt,name=reuse_step,json=reuseStep,proto3" json:"reuse_step,omitempty"`
 	ReuseGeneration uint64 `protobuf:"fixed64,61,opt,name=reuse_generation,json=reuseGeneration,proto3" json:"reuse_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Rewinds have deleted only keys of these steps. Absent if there was none, or if an earlier format applied one.
+	DiscardedSteps *StepRange `protobuf:"bytes,5,opt,name=discarded_steps,json=discardedSteps,proto3" json:"discarded_steps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredRun) Reset() {
 	*x = StoredRun{}
-	mi := &file_outstep_v1_store_proto_msgTypes[1]
+	mi := &file_outstep_v1_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +186,7 @@ func (x *StoredRun) String() string {
 func (*StoredRun) ProtoMessage() {}
 
 func (x *StoredRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_store_proto_msgTypes[1]
+	mi := &file_outstep_v1_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +199,7 @@ func (x *StoredRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRun.ProtoReflect.Descriptor instead.
 func (*StoredRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_store_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredRun) GetDefinition() *CreateRun {
@@ -188,19 +244,82 @@ func (x *StoredRun) GetReuseGeneration() uint64 {
 	return 0
 }
 
+func (x *StoredRun) GetDiscardedSteps() *StepRange {
+	if x != nil {
+		return x.DiscardedSteps
+	}
+	return nil
+}
+
+// StepRange includes both bounds.
+type StepRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         int32                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int32                  `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepRange) Reset() {
+	*x = StepRange{}
+	mi := &file_outstep_v1_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepRange) ProtoMessage() {}
+
+func (x *StepRange) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepRange.ProtoReflect.Descriptor instead.
+func (*StepRange) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StepRange) GetFirst() int32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *StepRange) GetLast() int32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 var File_outstep_v1_store_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x16outstep/v1/store.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/command.proto\x1a\x16outstep/v1/shard.proto\"\xb3\x01\n" +
+	"outstep.v1\x1a\x18outstep/v1/command.proto\x1a\x16outstep/v1/shard.proto\"\xfb\x01\n" +
 	"\vStoreHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\x05R\x05shard\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\x05R\n" +
 	"shardCount\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\"\x88\x02\n" +
+	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\x12F\n" +
+	"\x10digest_migration\x18\x06 \x01(\v2\x1b.outstep.v1.DigestMigrationR\x0fdigestMigration\")\n" +
+	"\x0fDigestMigration\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"\xc8\x02\n" +
 	"\tStoredRun\x125\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x15.outstep.v1.CreateRunR\n" +
@@ -210,7 +329,11 @@ const file_outstep_v1_store_proto_rawDesc = "" +
 	"\x11rewind_generation\x18\x04 \x01(\x06R\x10rewindGeneration\x12\x1d\n" +
 	"\n" +
 	"reuse_step\x18< \x01(\x05R\treuseStep\x12)\n" +
-	"\x10reuse_generation\x18= \x01(\x06R\x0freuseGenerationB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x10reuse_generation\x18= \x01(\x06R\x0freuseGeneration\x12>\n" +
+	"\x0fdiscarded_steps\x18\x05 \x01(\v2\x15.outstep.v1.StepRangeR\x0ediscardedSteps\"5\n" +
+	"\tStepRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x05R\x04lastB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_store_proto_rawDescOnce sync.Once
@@ -224,21 +347,25 @@ func file_outstep_v1_store_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_store_proto_rawDescData
 }
 
-var file_outstep_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_outstep_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_outstep_v1_store_proto_goTypes = []any{
-	(*StoreHeader)(nil), // 0: outstep.v1.StoreHeader
-	(*StoredRun)(nil),   // 1: outstep.v1.StoredRun
-	(*CreateRun)(nil),   // 2: outstep.v1.CreateRun
-	(*Progress)(nil),    // 3: outstep.v1.Progress
+	(*StoreHeader)(nil),     // 0: outstep.v1.StoreHeader
+	(*DigestMigration)(nil), // 1: outstep.v1.DigestMigration
+	(*StoredRun)(nil),       // 2: outstep.v1.StoredRun
+	(*StepRange)(nil),       // 3: outstep.v1.StepRange
+	(*CreateRun)(nil),       // 4: outstep.v1.CreateRun
+	(*Progress)(nil),        // 5: outstep.v1.Progress
 }
 var file_outstep_v1_store_proto_depIdxs = []int32{
-	2, // 0: outstep.v1.StoredRun.definition:type_name -> outstep.v1.CreateRun
-	3, // 1: outstep.v1.StoredRun.progress:type_name -> outstep.v1.Progress
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: outstep.v1.StoreHeader.digest_migration:type_name -> outstep.v1.DigestMigration
+	4, // 1: outstep.v1.StoredRun.definition:type_name -> outstep.v1.CreateRun
+	5, // 2: outstep.v1.StoredRun.progress:type_name -> outstep.v1.Progress
+	3, // 3: outstep.v1.StoredRun.discarded_steps:type_name -> outstep.v1.StepRange
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_store_proto_init() }
@@ -254,7 +381,7 @@ func file_outstep_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_store_proto_rawDesc), len(file_outstep_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

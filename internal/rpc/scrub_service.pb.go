@@ -9,7 +9,6 @@ package rpc
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	pb "outstep/internal/pb"
 	reflect "reflect"
 	unsafe "unsafe"
@@ -27,29 +26,19 @@ var File_outstep_v1_scrub_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_scrub_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1eoutstep/v1/scrub_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x16outstep/v1/scrub.proto2\xe5\x01\n" +
+	"outstep.v1\x1a\x16outstep/v1/scrub.proto2M\n" +
 	"\fScrubService\x12=\n" +
-	"\tPollScrub\x12\x18.outstep.v1.ScrubRequest\x1a\x16.outstep.v1.ScrubState\x12L\n" +
-	"\x0fComputeChecksum\x12\x1b.outstep.v1.ChecksumRequest\x1a\x1c.outstep.v1.ChecksumResponse\x12H\n" +
-	"\x10ReportDivergence\x12\x1c.outstep.v1.DivergenceReport\x1a\x16.google.protobuf.EmptyB\x16Z\x14outstep/internal/rpcb\x06proto3"
+	"\tPollScrub\x12\x18.outstep.v1.ScrubRequest\x1a\x16.outstep.v1.ScrubStateB\x16Z\x14outstep/internal/rpcb\x06proto3"
 
 var file_outstep_v1_scrub_service_proto_goTypes = []any{
-	(*pb.ScrubRequest)(nil),     // 0: outstep.v1.ScrubRequest
-	(*pb.ChecksumRequest)(nil),  // 1: outstep.v1.ChecksumRequest
-	(*pb.DivergenceReport)(nil), // 2: outstep.v1.DivergenceReport
-	(*pb.ScrubState)(nil),       // 3: outstep.v1.ScrubState
-	(*pb.ChecksumResponse)(nil), // 4: outstep.v1.ChecksumResponse
-	(*emptypb.Empty)(nil),       // 5: google.protobuf.Empty
+	(*pb.ScrubRequest)(nil), // 0: outstep.v1.ScrubRequest
+	(*pb.ScrubState)(nil),   // 1: outstep.v1.ScrubState
 }
 var file_outstep_v1_scrub_service_proto_depIdxs = []int32{
 	0, // 0: outstep.v1.ScrubService.PollScrub:input_type -> outstep.v1.ScrubRequest
-	1, // 1: outstep.v1.ScrubService.ComputeChecksum:input_type -> outstep.v1.ChecksumRequest
-	2, // 2: outstep.v1.ScrubService.ReportDivergence:input_type -> outstep.v1.DivergenceReport
-	3, // 3: outstep.v1.ScrubService.PollScrub:output_type -> outstep.v1.ScrubState
-	4, // 4: outstep.v1.ScrubService.ComputeChecksum:output_type -> outstep.v1.ChecksumResponse
-	5, // 5: outstep.v1.ScrubService.ReportDivergence:output_type -> google.protobuf.Empty
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
+	1, // 1: outstep.v1.ScrubService.PollScrub:output_type -> outstep.v1.ScrubState
+	1, // [1:2] is the sub-list for method output_type
+	0, // [0:1] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

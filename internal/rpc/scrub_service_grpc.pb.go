@@ -11,7 +11,6 @@ import (
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
-	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	pb "outstep/internal/pb"
 )
 
@@ -21,23 +20,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ScrubService_PollScrub_FullMethodName        = "/outstep.v1.ScrubService/PollScrub"
-	ScrubService_ComputeChecksum_FullMethodName  = "/outstep.v1.ScrubService/ComputeChecksum"
-	ScrubService_ReportDivergence_FullMethodName = "/outstep.v1.ScrubService/ReportDivergence"
+	ScrubService_PollScrub_FullMethodName = "/outstep.v1.ScrubService/PollScrub"
 )
 
 // ScrubServiceClient is the client API for ScrubService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// ScrubService lets servers compare their replicas.
+// ScrubService lets servers request scrubs from each other.
 type ScrubServiceClient interface {
 	// Registers the request, if it has an id, and returns the server's state. It needs neither a quorum nor the disk.
 	PollScrub(ctx context.Context, in *pb.ScrubRequest, opts ...grpc.CallOption) (*pb.ScrubState, error)
-	// Answers after a quorum check, so a replica of an abandoned history gives no checksum.
-	ComputeChecksum(ctx context.Context, in *pb.ChecksumRequest, opts ...grpc.CallOption) (*pb.ChecksumResponse, error)
-	// Tells a server that its replica differs from the majority, and must be rebuilt.
-	ReportDivergence(ctx context.Context, in *pb.DivergenceReport, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
 type scrubServiceClient struct {
@@ -58,38 +51,14 @@ func (c *scrubServiceClient) PollScrub(ctx context.Context, in *pb.ScrubRequest,
 	return out, nil
 }
 
-func (c *scrubServiceClient) ComputeChecksum(ctx context.Context, in *pb.ChecksumRequest, opts ...grpc.CallOption) (*pb.ChecksumResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(pb.ChecksumResponse)
-	err := c.cc.Invoke(ctx, ScrubService_ComputeChecksum_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *scrubServiceClient) ReportDivergence(ctx context.Context, in *pb.DivergenceReport, opts ...grpc.CallOption) (*emptypb.Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, ScrubService_ReportDivergence_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // ScrubServiceServer is the server API for ScrubService service.
 // All implementations must embed UnimplementedScrubServiceServer
 // for forward compatibility.
 //
-// ScrubService lets servers compare their replicas.
+// ScrubService lets servers request scrubs from each other.
 type ScrubServiceServer interface {
 	// Registers the request, if it has an id, and returns the server's state. It needs neither a quorum nor the disk.
 	PollScrub(context.Context, *pb.ScrubRequest) (*pb.ScrubState, error)
-	// Answers after a quorum check, so a replica of an abandoned history gives no checksum.
-	ComputeChecksum(context.Context, *pb.ChecksumRequest) (*pb.ChecksumResponse, error)
-	// Tells a server that its replica differs from the majority, and must be rebuilt.
-	ReportDivergence(context.Context, *pb.DivergenceReport) (*emptypb.Empty, error)
 	mustEmbedUnimplementedScrubServiceServer()
 }
 
@@ -102,12 +71,6 @@ type UnimplementedScrubServiceServer struct{}
 
 func (UnimplementedScrubServiceServer) PollScrub(context.Context, *pb.ScrubRequest) (*pb.ScrubState, error) {
 	return nil, status.Error(codes.Unimplemented, "method PollScrub not implemented")
-}
-func (UnimplementedScrubServiceServer) ComputeChecksum(context.Context, *pb.ChecksumRequest) (*pb.ChecksumResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ComputeChecksum not implemented")
-}
-func (UnimplementedScrubServiceServer) ReportDivergence(context.Context, *pb.DivergenceReport) (*emptypb.Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method ReportDivergence not implemented")
 }
 func (UnimplementedScrubServiceServer) mustEmbedUnimplementedScrubServiceServer() {}
 func (UnimplementedScrubServiceServer) testEmbeddedByValue()                      {}
@@ -148,42 +111,6 @@ func _ScrubService_PollScrub_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ScrubService_ComputeChecksum_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(pb.ChecksumRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ScrubServiceServer).ComputeChecksum(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: ScrubService_ComputeChecksum_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ScrubServiceServer).ComputeChecksum(ctx, req.(*pb.ChecksumRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _ScrubService_ReportDivergence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(pb.DivergenceReport)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ScrubServiceServer).ReportDivergence(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: ScrubService_ReportDivergence_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ScrubServiceServer).ReportDivergence(ctx, req.(*pb.DivergenceReport))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // ScrubService_ServiceDesc is the grpc.ServiceDesc for ScrubService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -194,14 +121,6 @@ var ScrubService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PollScrub",
 			Handler:    _ScrubService_PollScrub_Handler,
-		},
-		{
-			MethodName: "ComputeChecksum",
-			Handler:    _ScrubService_ComputeChecksum_Handler,
-		},
-		{
-			MethodName: "ReportDivergence",
-			Handler:    _ScrubService_ReportDivergence_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -105,12 +105,11 @@ func Run(ctx context.Context, config Config) error {
 	coordinatorService := coordinatorserver.New(host.GetHandle(0), cluster, config.Tuning.Coordinator)
 	scrubber := scrub.New(scrub.Config{
 		NodeID: config.NodeID, Storage: scrub.HostStorage{Host: host},
-		GetRouting: cluster.GetRouting, GetAddresses: peers.GetAddresses,
+		GetRouting: cluster.GetRouting, GetAddresses: peers.GetAddresses, GetReplicaCount: host.GetReplicaCount,
 		GetClient: func(nodeID uint64) rpc.ScrubServiceClient {
 			return rpc.NewScrubServiceClient(router.GetNodeConnection(nodeID))
 		},
 	})
-	host.HasConflict, host.IsDisputed = scrubber.HasConflict, scrubber.MayBeDisputed
 
 	network := relay.Network{Router: router, LocalShards: shardService}
 	sessions := relay.New(nodeCtx, relay.Config{

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -33,7 +34,7 @@ var (
 
 // startCluster starts a cluster for one test.
 func startCluster(t *testing.T, config localcluster.Config) *cluster {
-	config.Directory = t.TempDir()
+	config.Directory = cmp.Or(config.Directory, t.TempDir())
 	started, err := localcluster.Start(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(started.Kill)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -53,7 +54,7 @@ var corruptionCases = []targetedFault{
 	{fault{"random_bit_flips", injectRandomBitFlips, withFaultyDisks}, listPlazas(varyingModel, threeOnThree)},
 	{fault{"divergent_replica", divergeReplica, withSlowRun}, listPlazas(varyingModel, oneOnThree)},
 	{fault{"divergent_majority", divergeMajority, withSlowRun}, listPlazas(varyingModel, oneOnThree)},
-	{fault{"divergent_copy", copyDuringConflict, withSlowRunAndMoves}, listPlazas(varyingModel, oneOnThree)},
+	{fault{"divergent_copy", copyAmongWrongReplicas, withSlowRunAndMoves}, listPlazas(varyingModel, oneOnThree)},
 }
 
 func TestCorruption(t *testing.T) {
@@ -281,86 +282,104 @@ func addRepairCheck(row targetedFault) targetedFault {
 
 // changeStoredRecord makes a stopped server's replica differ from the others, although every block checksum is valid.
 // It changes only the latency of a call, which readers do not see. Like a value of store format 3, the new one has no
-// checksum of its own, so only a comparison finds it.
-func changeStoredRecord(h *harness, server *cluster.Process) {
-	const valueHeaderBytes = 8
+// checksum of its own, so only its digest reveals it.
+func changeStoredRecord(h *harness, server *cluster.Process) (originalLatency time.Duration) {
 	h.hasChangedRecord = true
-	directory := server.FindFiles("shard-0/state-*")[0]
-	database, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
-	require.NoError(h.t, err)
-	iterator, err := database.NewIter(nil)
-	require.NoError(h.t, err)
-	var record world.Record
-	for iterator.SeekLT([]byte("r")); record.Step == 0; {
-		require.True(h.t, iterator.Next(), "the store has no record of step 1")
-		_, err = world.DecodeRecord(iterator.Value()[valueHeaderBytes:], &record)
-		require.NoError(h.t, err)
-	}
-	record.Latency *= 1 + 1<<server.ID
-	require.NoError(h.t, database.Set(iterator.Key(), world.AppendRecord(nil, &record), pebble.NoSync))
-	require.NoError(h.t, cmp.Or(iterator.Close(), database.Flush(), database.Close()))
+	database := openStoppedStore(h, server)
+	key, record := readFirstCall(h, database)
+	originalLatency = record.Latency
+	record.Latency = 2*originalLatency + time.Second
+	require.NoError(h.t, database.Set(key, world.AppendRecord(nil, &record), pebble.NoSync))
+	require.NoError(h.t, cmp.Or(database.Flush(), database.Close()))
+	return originalLatency
 }
 
 // requireNoFalseDivergence checks the background scrubs of any case.
 func (h *harness) requireNoFalseDivergence() {
 	h.t.Helper()
 	for _, server := range h.Servers {
-		alarm := regexp.MustCompile(`(differs from the majority|replicas differ).*`).FindString(server.ReadLog())
+		alarm := regexp.MustCompile(`(differs from its digest|replicas differ).*`).FindString(server.ReadLog())
 		require.True(h.t, alarm == "" || h.hasChangedRecord, "false alarm of %s: %s", server.Name, alarm)
 	}
+}
+
+// readFirstCall returns the stored record of a stopped server that changeStoredRecord changes, and its key.
+func readFirstCall(h *harness, database *pebble.DB) (key []byte, record world.Record) {
+	const valueHeaderBytes = 8
+	iterator, err := database.NewIter(nil)
+	require.NoError(h.t, err)
+	for iterator.SeekLT([]byte("r")); record.Step == 0; {
+		require.True(h.t, iterator.Next(), "the store has no record of step 1")
+		_, err = world.DecodeRecord(slices.Clone(iterator.Value()[valueHeaderBytes:]), &record)
+		require.NoError(h.t, err, "the record of %x is still the changed one", iterator.Key())
+	}
+	key = slices.Clone(iterator.Key())
+	require.NoError(h.t, iterator.Close())
+	return key, record
+}
+
+func openStoppedStore(h *harness, server *cluster.Process) *pebble.DB {
+	directory := server.FindFiles("shard-0/state-*")[0]
+	database, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
+	require.NoError(h.t, err)
+	return database
+}
+
+// requireStoredLatency does not rely on the product's own checks.
+func (h *harness) requireStoredLatency(expected time.Duration) {
+	h.recordOutageUntilProgress(func() {
+		for _, server := range h.Servers {
+			server.Terminate()
+		}
+		for _, server := range h.Servers {
+			database := openStoppedStore(h, server)
+			_, record := readFirstCall(h, database)
+			require.NoError(h.t, database.Close())
+			require.Equal(h.t, expected, record.Latency, "the record of %s", server.Name)
+		}
+		startProcesses(h.Servers...)
+	})
 }
 
 func divergeReplica(h *harness) {
 	server := h.findLeader()
 	server.Terminate()
-	changeStoredRecord(h, server)
+	latency := changeStoredRecord(h, server)
 	server.Start()
 	h.requireRepair()
 	for _, other := range h.Servers {
-		require.Equal(h.t, other == server, strings.Contains(other.ReadLog(), "differs from the majority"),
+		require.Equal(h.t, other == server, strings.Contains(other.ReadLog(), "differs from its digest"),
 			"whether %s was found to differ", other.Name)
-		require.Equal(h.t, other == server, len(other.FindFiles("shard-0/damaged/*")) > 0, other.Name)
 	}
+	h.requireStoredLatency(latency)
 }
 
-const conflictPattern = "exit status 1(?s:.*)the replicas of shard 0 differ, and none is rebuilt"
-
-// createConflict gives each replica another version of one record, and returns the servers that it has changed.
-func createConflict(h *harness) []*cluster.Process {
-	_, followers := h.FindReplicas(0)
+// changeFollowers leaves the leader with the only correct version of one record, and returns its latency.
+func changeFollowers(h *harness) (followers []*cluster.Process, latency time.Duration) {
+	_, followers = h.FindReplicas(0)
 	h.recordOutageUntilProgress(func() {
 		for _, follower := range followers {
 			follower.Terminate()
-			changeStoredRecord(h, follower)
+			latency = changeStoredRecord(h, follower)
 		}
 		startProcesses(followers...)
 	})
-	h.WaitUntilReady()
-	require.Regexp(h.t, conflictPattern, h.scrubCluster())
-	sleepThroughTimeouts()
-	require.Regexp(h.t, conflictPattern+"(?s:.*)no further failure", h.runClusterCommand("status"))
-	for _, server := range h.Servers {
-		require.Empty(h.t, server.FindFiles("shard-0/damaged/*"))
-	}
-	return followers
+	return followers, latency
 }
 
-// divergeMajority empties a changed server. It replays the whole log, and then completes a majority.
+// divergeMajority requires that two equal, wrong replicas do not outvote the correct one.
 func divergeMajority(h *harness) {
-	replaceDisks(h, createConflict(h)[0])
+	_, latency := changeFollowers(h)
 	h.requireRepair()
+	h.requireStoredLatency(latency)
 }
 
-// copyDuringConflict requires that a checkpoint of the leader does not complete a majority for the leader's version.
-func copyDuringConflict(h *harness) {
+// copyAmongWrongReplicas replaces a changed server before any scrub. It may copy the other changed one.
+func copyAmongWrongReplicas(h *harness) {
 	h.flushStores() // This also truncates the logs.
-	createConflict(h)
-	_, followers := h.FindReplicas(0)
-	replaceDisks(h, followers[0])
+	followers, latency := changeFollowers(h)
 	h.WaitUntilReady()
-	require.Regexp(h.t, conflictPattern, h.scrubCluster())
-	require.NotContains(h.t, h.scrubCluster().Error(), "is corrupt")
-	require.Empty(h.t, followers[1].FindFiles("shard-0/damaged/*"))
-	replaceDisks(h, followers[1])
+	replaceDisks(h, followers[0])
 	h.requireRepair()
+	h.requireStoredLatency(latency)
 }

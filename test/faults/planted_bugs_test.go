@@ -33,10 +33,14 @@ func insertAfter(packageName, file, anchor, code string) substitution {
 	return replaceCode(packageName, file, anchor, anchor+"\n"+code+"\n")
 }
 
+// ignoreDigests lets wrong content reach the checks of the harness, which the product would otherwise refuse to serve.
+var ignoreDigests = replaceCode("storage/store", "bucketreader.go", "bucket.stored != bucket.computed", "false")
+
 // In overwritingBinary, every value is inline. Fetching an overwritten one would stop the run before its check.
 var overwritingBinary = plantBug("overwritten_record",
 	insertAfter("storage/store", "apply.go", "if !run.acceptRecord(record) {",
-		"_ = update.writeRecord(run.uid, record, encoded)"),
+		"_ = update.writeRecord(run, record, encoded)"),
+	ignoreDigests,
 	replaceCode("world", "world.go", "MaxInlineBytes = ", "MaxInlineBytes = 2 * "))
 
 var plantedBugs = []plantedBug{

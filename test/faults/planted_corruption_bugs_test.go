@@ -11,8 +11,7 @@ var corruptionBugs = []caseBug{
 			replaceCode("storage/replica", "checkpoint.go", "current.state.VerifyCheckpointFile(path)", "error(nil)"),
 			replaceCode("storage/replica", "checkpoint.go",
 				"g.machines.getCurrent().VerifyCheckpointFile", "func(string) error { return nil }"),
-			replaceCode("storage/replica", "checkpoint.go",
-				"g.checkContent(ctx, current, allowsMismatch)", "allowsMismatch && false, error(nil)"),
+			replaceCode("storage/replica", "checkpoint.go", "g.machines.markUnverified(fetched)", "error(nil)"),
 			replaceCode("server/scrub", "pacing.go", "interval := minPassInterval", "interval := maxPassInterval")),
 		"bit_flip_then_new_followers", oneOnThree, "has copied the flipped bit",
 	},
@@ -22,8 +21,7 @@ var corruptionBugs = []caseBug{
 		"bit_flip_without_reads", oneOnThree, `the flipped bit is gone from \S+\.blob`,
 	},
 	{
-		plantBug("ignored_checksum_mismatch",
-			replaceCode("server/scrub", "verdict.go", "first.GetChecksum() != second.GetChecksum()", "false")),
+		plantBug("ignored_digest_mismatch", ignoreDigests),
 		"divergent_replica", oneOnThree, "was found to differ",
 	},
 }

@@ -16,8 +16,7 @@ var remoteBugs = []caseBug{
 	},
 	{
 		plantBug("messages_of_half_staged_fork",
-			replaceCode("server/shardserver", "messages.go", "return store.ErrNotSaved", "return nil"),
-			replaceCode("server/query", "secondreplica.go", "return nil, errMessageMissing", "return list, nil")),
+			replaceCode("server/shardserver", "messages.go", "return store.ErrNotSaved", "return nil")),
 		"remote_fork_with_lagging_follower", oneOnThree, `undelivered messages have \d+ of \d+ bytes`,
 	},
 	{
@@ -31,7 +30,7 @@ var remoteBugs = []caseBug{
 		"remote_silences", oneOnThree, string(history.IdleCalls),
 	},
 	{
-		plantBug("rewind_without_index",
+		plantBug("rewind_without_index", ignoreDigests,
 			replaceCode("storage/store", "rewind.go", "append(messageRanges,", "append(messageRanges[:0],")),
 		"remote_rewind", fiveOnFive, string(history.Delivery),
 	},
@@ -42,7 +41,7 @@ var remoteBugs = []caseBug{
 	},
 	{
 		plantBug("salvage_without_index",
-			replaceCode("storage/store", "salvage.go", "prefixSummary, prefixMessage}", "prefixSummary}")),
+			replaceCode("storage/store", "salvage.go", "range bucketPrefixes {", "range bucketPrefixes[:2] {")),
 		"remote_bit_flips_in_all_replicas", oneOnThree, `inbox .* on server|` + divergencePattern,
 	},
 }

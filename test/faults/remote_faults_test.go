@@ -187,8 +187,8 @@ func flipBitsOfMessageIndex(h *harness, server *cluster.Process) {
 	require.Positive(h.t, flipCount, "%s has no table of the message index", server.Name)
 }
 
-// divergencePattern matches a report that replicas differ, whether or not a majority of them agrees.
-const divergencePattern = `differs from the majority|no majority agrees|replicas of shard \d+ differ`
+// divergencePattern matches a report of wrong content in intact files.
+const divergencePattern = `differs from its digest`
 
 // repairMessageIndex damages the leader's index. isSalvaged is false if a checkpoint has replaced the whole store,
 // which happens when the damage halts it.
@@ -199,7 +199,7 @@ func repairMessageIndex(h *harness) (isSalvaged bool) {
 	flipBitsOfMessageIndex(h, leader)
 	leader.Start()
 	h.WaitUntilReady()
-	// A comparison would find and repair the omissions of a salvage, before or after this scrub.
+	// The digests would reveal the omissions of a salvage, before or after this scrub.
 	require.NotRegexp(h.t, divergencePattern, fmt.Sprint(h.scrubCluster()))
 	h.WaitUntil("the cluster is healthy", func() bool {
 		err := h.runClusterCommand("status")

@@ -1,24 +1,57 @@
 package simulation
 
 import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+
 	"outstep/internal/pb"
-	"outstep/internal/storage/store"
 )
 
-// checkEqualContent compares the replicas of each shard as a scrub does. A difference means that a fault has changed
-// a replica's content, or that a scrub would rebuild a correct replica.
+// checkEqualContent requires each replica to match its digests, and without relying on those, to equal its leader.
 func (s *Simulation) checkEqualContent() {
-	const maxBytes = 16 << 10
 	for _, r := range s.listReplicas() {
-		leader := s.findLeader(r.shard)
-		for cursor := new(pb.ContentCursor); cursor != nil && leader != nil && leader != r; {
-			expected := must(leader.machine.ComputeChecksum(cursor, maxBytes))
-			actual := must(r.machine.ComputeChecksum(cursor, maxBytes))
-			if store.AreComparable(expected, actual) && expected.Checksum != actual.Checksum {
-				fail("different content: nodes %d and %d differ in shard %d from key %q",
-					leader.node, r.node, r.shard, cursor.Key)
+		for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
+			var err error
+			if cursor, _, err = r.machine.VerifyContent(cursor, 16<<10); err != nil {
+				fail("wrong digest: node %d in shard %d: %w", r.node, r.shard, err)
 			}
-			cursor = expected.Next
+		}
+		if leader := s.findLeader(r.shard); leader != nil && leader != r {
+			if !maps.Equal(leader.machine.readSharedKeys(r.machine), r.machine.readSharedKeys(leader.machine)) {
+				fail("different content: nodes %d and %d differ in shard %d", leader.node, r.node, r.shard)
+			}
 		}
 	}
+}
+
+// readSharedKeys returns the entries that other must have too. At different indexes, those are the records, summaries
+// and messages of the steps that both have finished in the same history of a run.
+func (m *machine) readSharedKeys(other *machine) map[string]string {
+	entries, isAtSameIndex := map[string]string{}, m.GetAppliedIndex() == other.GetAppliedIndex()
+	for request := (&pb.PageRequest{Start: []byte("b"), End: []byte("z")}); !bytes.Equal(request.Start, request.End); {
+		page := must(m.ReadPage(request))
+		for index, key := range page.Keys {
+			// The keys with h queue the local reclamation of space.
+			if isAtSameIndex && key[0] != 'h' || !isAtSameIndex && m.isSharedStep(other, key) {
+				entries[string(key)] = string(page.Values[index])
+			}
+		}
+		request.Start = page.End
+	}
+	return entries
+}
+
+func (m *machine) isSharedStep(other *machine, key []byte) bool {
+	stepOffset := map[byte]int{'r': 9, 's': 9, 'u': 17}[key[0]]
+	if stepOffset == 0 {
+		return false
+	}
+	request := &pb.PageRequest{Start: []byte("a"), End: []byte("b"), RunUid: binary.BigEndian.Uint64(key[1:])}
+	own, peer := must(m.ReadPage(request)).Run, must(other.ReadPage(request)).Run
+	if own == nil || peer == nil || own.RewindGeneration != peer.RewindGeneration {
+		return false
+	}
+	return own.Progress.SavedSteps == peer.Progress.SavedSteps && own.Progress.SavedSteps > 0 ||
+		int32(binary.BigEndian.Uint32(key[stepOffset:])) <= min(own.Progress.MinStep, peer.Progress.MinStep)
 }

@@ -145,7 +145,7 @@ type ShardHealth struct {
 	// A corrupt replica counts as failed.
 	ToleratedFailures int              `json:"tolerated_failures"`
 	CorruptReplicas   []CorruptReplica `json:"corrupt_replicas"`
-	// Conflict, unless empty, says how the replicas differ without an intact majority.
+	// Conflict, unless empty, says how the replicas differ in data of an earlier release.
 	Conflict string `json:"conflict"`
 	// ScrubTime is the earliest end of the last passes over the shard, or nil if some voter has had none.
 	ScrubTime *time.Time `json:"scrub_time"`

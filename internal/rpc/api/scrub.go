@@ -20,7 +20,7 @@ type ScrubProgress struct {
 	ComparedShardCount   int    `json:"compared_shard_count"`
 	// ComparedBytes counts uncompressed bytes, on one replica of each shard.
 	ComparedBytes uint64 `json:"compared_bytes"`
-	// ChangingRangeCount is the number of ranges that runs were writing, and that could therefore not be compared.
+	// ChangingRangeCount is always 0: a digest also covers the steps that runs are writing.
 	ChangingRangeCount uint64 `json:"changing_range_count"`
 	// Findings has a sentence for each corrupt replica, and Omissions one for each part that could not be checked.
 	Findings  []string `json:"findings"`

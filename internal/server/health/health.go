@@ -53,6 +53,7 @@ func AssessCluster(view *pb.ClusterHealth, table *pb.Routing, scrubs ScrubStates
 		addProblem(health, "%s", problem)
 	}
 	addWaitProblems(health, view)
+	addVerificationProblems(health, view)
 	for index, placement := range clusterMap.GetShards() {
 		shard := assessShard(index, placement, table.GetShards()[index], observations, scrubs)
 		for _, corrupt := range shard.CorruptReplicas {
@@ -158,7 +159,8 @@ func assessShard(
 				return slices.Contains(observed.UnheardIds, otherID) ||
 					slices.Contains(observations[otherID].UnheardIds, id)
 			})
-			if observed.GetReport().GetIsReady() && isReplicaReady && isIntact(shard, id) && !hasBrokenLink {
+			report := observed.GetReport()
+			if report.GetIsReady() && isReplicaReady && isIntact(index, report) && !hasBrokenLink {
 				readyIDs = append(readyIDs, id)
 			}
 		}

@@ -23,7 +23,7 @@ func buildScrubbedCluster() (*pb.ClusterHealth, *pb.Routing, ScrubStates) {
 		report := &pb.ServerReport{IsReady: true}
 		view.Servers = append(view.Servers, &pb.ServerHealth{Id: id, IsUp: true, Report: report})
 		newTask := func() *pb.ScrubTask {
-			return &pb.ScrubTask{Sequence: id, Previous: &pb.ScrubPass{
+			return &pb.ScrubTask{Previous: &pb.ScrubPass{
 				RequestIds: []uint64{requestID}, EndTime: &timestamppb.Timestamp{Seconds: int64(id)},
 			}}
 		}
@@ -37,20 +37,21 @@ func buildScrubbedCluster() (*pb.ClusterHealth, *pb.Routing, ScrubStates) {
 }
 
 func TestCorruptReplicasAreProblemsAndDoNotCount(t *testing.T) {
-	for expectedProblem, corrupt := range map[string]func(*pb.ClusterHealth, *pb.ScrubTask){
-		"the replica of shard 0 on server 2 is corrupt: bad block": func(view *pb.ClusterHealth, _ *pb.ScrubTask) {
+	for expectedProblem, corrupt := range map[string]func(*pb.ClusterHealth, ScrubStates){
+		"the replica of shard 0 on server 2 is corrupt: bad block": func(view *pb.ClusterHealth, _ ScrubStates) {
 			view.Servers[1].Report.CorruptShards = map[int32]string{0: "bad block"}
 		},
-		"the replica of shard 0 on server 1 is corrupt: it differs": func(_ *pb.ClusterHealth, task *pb.ScrubTask) {
-			task.Current = &pb.ScrubPass{DivergenceCauses: map[uint64]string{1: "it differs"}}
+		"shards [0]: server 1 is verifying a copy": func(view *pb.ClusterHealth, _ ScrubStates) {
+			view.Servers[0].Report.UnverifiedShards = map[int32]string{0: "is verifying a copy"}
 		},
-		"the replicas of shard 0 differ, and none is rebuilt: a tie": func(_ *pb.ClusterHealth, task *pb.ScrubTask) {
-			task.Current, task.Conflict = &pb.ScrubPass{}, "a tie"
+		"the replicas of shard 0 differ, and none is rebuilt: a tie": func(view *pb.ClusterHealth, states ScrubStates) {
+			view.Servers[2].Report.UnverifiedShards = map[int32]string{0: "is migrating"}
+			states[1].Conflicts = map[int32]string{0: "a tie"}
 		},
 	} {
 		view, table, states := buildScrubbedCluster()
 		require.Equal(t, 1, AssessCluster(view, table, states).ToleratedFailures)
-		corrupt(view, states[3].Comparisons[0])
+		corrupt(view, states)
 		health := AssessCluster(view, table, states)
 		require.Equal(t, api.HealthDegraded, health.Status)
 		require.Contains(t, health.Problems, expectedProblem)
@@ -73,10 +74,13 @@ func TestAssessScrub(t *testing.T) {
 	}
 	require.Equal(t, expected, AssessScrub(requestID, table, states))
 
+	states[3].DigestReports = map[int32]*pb.DigestReport{0: {IsMigrating: true}}
+	require.False(t, AssessScrub(requestID, table, states).IsDone)
+	states[3].DigestReports = nil
+
 	delete(states, 1)
-	comparison := states[3].Comparisons[0].Previous
-	comparison.AbsentNodeIds, comparison.CorruptionCauses = []uint64{1}, map[uint64]string{2: "bad block"}
-	states[2].Verifications[0].Previous.CorruptionCauses = comparison.CorruptionCauses
+	states[2].Comparisons[0].Previous.CorruptionCause = "bad step"
+	states[2].Verifications[0].Previous.CorruptionCause = "bad block"
 	expected.VerifiedReplicaCount = 2
 	expected.Findings = []string{"the replica of shard 0 on server 2 is corrupt: bad block"}
 	expected.Omissions = []string{

@@ -47,7 +47,7 @@ func (cluster *Cluster) mergeServedMessages(
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range min(cluster.GetShardCount(), len(ids)) {
 		read := func(ctx context.Context, reader shardReader) (servedList, error) {
-			list, err := cluster.readComparedMessages(ctx, reader, &pb.ReadMessagesRequest{
+			list, err := reader.ReadMessages(ctx, &pb.ReadMessagesRequest{
 				Run: newRecordSource(shard, run), Generation: request.GetGeneration(),
 				Cursors: request.GetCursors(), LastStep: request.GetLastStep(),
 			})
@@ -65,7 +65,7 @@ func (cluster *Cluster) mergeServedMessages(
 	if err := group.Wait(); err != nil {
 		return nil, nil, err
 	}
-	slices.SortFunc(merged, compareMessageKeys)
+	slices.SortFunc(merged, func(a, b *pb.Message) int { return a.GetKey().Compare(b.GetKey()) })
 	merged = slices.Clone(merged[:min(len(merged), pb.MessagePageSize)])
 	for _, message := range merged {
 		if message.GetFrom() == "" {

@@ -8,8 +8,7 @@ import (
 )
 
 // A server's steps take this share of its time, and so at most that share of one core and of the disk. A step that is
-// slow, because the server is loaded, is followed by a longer pause. A leader counts the read time of all replicas in a
-// comparison, so with balanced leaders the share also covers a server's reads for the others. See journal/scrubbing.md.
+// slow, because the server is loaded, is followed by a longer pause. See journal/scrubbing.md.
 const (
 	backgroundPercent = 2
 	// requestedPercent applies to a requested pass while a run is saving steps. On an idle server it has no pauses.
@@ -59,17 +58,11 @@ func isPassDue(task *pb.ScrubTask, requestIDs []uint64, now time.Time) bool {
 		return false
 	}
 	interval := minPassInterval
-	if len(latest.GetCorruptionCauses()) == 0 && task.GetConflict() == "" {
+	if latest.GetCorruptionCause() == "" {
 		interval = min(interval+time.Duration(latest.GetReadBytes()>>20)*passIntervalPerMiB, maxPassInterval)
 	}
 	// A pass that seems to end far in the future has a time from a wrong clock.
 	return now.Sub(latest.GetEndTime().AsTime()).Abs() >= interval
-}
-
-// isUrgent reports whether a replica with wrong content will serve reads until the current pass ends. After a conflict
-// the pass will probably repair nothing, and would be repeated at full speed until an operator intervenes.
-func isUrgent(task *pb.ScrubTask) bool {
-	return len(task.GetCurrent().GetDivergenceCauses()) > 0 && task.GetConflict() == ""
 }
 
 // GetLatestPass returns the current pass, or else the previous one, or nil.

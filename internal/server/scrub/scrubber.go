@@ -1,12 +1,15 @@
 // Package scrub finds corrupt replicas before a read does, and hands them to the repair.
 //
-// Each server verifies the checksums in the files of its own replicas. The leader of each shard compares checksums of
-// the content of its replicas, which reveals wrong data in intact files. Both kinds of pass advance in short steps with
-// pauses between them, and keep their cursors across restarts and changes of leader.
+// Each server verifies the checksums in the files of its own replicas, and compares their content with their digests,
+// which reveals wrong data in intact files. Both kinds of pass advance in short steps with pauses between them, and
+// keep their cursors across restarts.
 package scrub
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +20,7 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/storage/datadir"
 )
 
 // NodeFiles is the shard number for the files that belong to no replica.
@@ -33,11 +37,12 @@ type Storage interface {
 	// VerifyFiles reads about maxBytes of a replica, or the NodeFiles. The first cursor and the last next are empty.
 	// After corruption, next is past the damaged file.
 	VerifyFiles(shard int32, cursor string, maxBytes int64) (next string, readBytes int64, err error)
-	// ComputeChecksum is as in rpc.ScrubService.
-	ComputeChecksum(ctx context.Context, request *pb.ChecksumRequest) (*pb.ChecksumResponse, error)
-	// RebuildReplica stops the reads of a replica whose content is wrong, and replaces it by a copy of another.
-	// It does nothing if the reported store has been replaced already.
-	RebuildReplica(report *pb.DivergenceReport)
+	// VerifyContent is VerifyFiles for the comparison of a replica with its digests.
+	VerifyContent(shard int32, cursor string, maxBytes int64) (next string, readBytes int64, err error)
+	// GetDigestReports has an entry for each local replica, by shard.
+	GetDigestReports() map[int32]*pb.DigestReport
+	// Propose appends command to the log of shard, if this server leads it. It does not wait for the result.
+	Propose(shard int32, command *pb.Command)
 
 	LoadScrubState() (*pb.ScrubState, error)
 	SaveScrubState(state *pb.ScrubState) error
@@ -48,6 +53,8 @@ type Config struct {
 	NodeID     uint64
 	Storage    Storage
 	GetRouting func() *pb.Routing
+	// GetReplicaCount returns the desired number of replicas of each shard.
+	GetReplicaCount func() int
 	// GetAddresses returns an entry for each current node.
 	GetAddresses func() map[uint64]string
 	// GetClient accepts any node id, NodeID included.
@@ -66,14 +73,9 @@ type Scrubber struct {
 	applyTime      time.Time
 }
 
-// New returns a Scrubber that continues the saved passes once it runs. Call it before the replicas serve reads, since
-// it resumes the rebuilds that a restart has interrupted.
+// New returns a Scrubber that continues the saved passes once it runs.
 func New(config Config) *Scrubber {
-	states := loadStateTable(config)
-	for _, report := range states.getOwnState().GetDivergences() {
-		config.Storage.RebuildReplica(report)
-	}
-	return &Scrubber{config: config, states: states, requests: newRequestSet()}
+	return &Scrubber{config: config, states: loadStateTable(config), requests: newRequestSet()}
 }
 
 // Run returns when ctx ends, unless the disk hangs.
@@ -84,6 +86,7 @@ func (scrubber *Scrubber) Run(ctx context.Context) {
 			contexts.Sleep(ctx, pollInterval)
 		}
 	}()
+	go scrubber.runMigrations(ctx)
 	for ctx.Err() == nil {
 		if !scrubber.runRound(ctx) {
 			scrubber.sleepUntilRequest(ctx, idleInterval)
@@ -91,20 +94,11 @@ func (scrubber *Scrubber) Run(ctx context.Context) {
 	}
 }
 
-// HasConflict reports whether the cluster's status says that the replicas of shard differ, and that none is rebuilt.
-func (scrubber *Scrubber) HasConflict(shard int) bool {
-	return scrubber.states.copyTask(comparisons, int32(shard)).GetConflict() != ""
-}
+// A step takes tens of milliseconds: to read files from a network disk, or to decompress content.
+const verifiedBytesPerStep, comparedBytesPerStep = 16 << 20, 4 << 20
 
-// IsDisputed reports whether this server's replica of shard has been in a conflict, and has not agreed with the others
-// since. That outlasts the conflict if the replica has been replaced, for example while its server was down.
-func (scrubber *Scrubber) IsDisputed(shard int) bool {
-	task := scrubber.states.copyTask(comparisons, int32(shard))
-	return slices.Contains(task.GetDisputedNodeIds(), scrubber.config.NodeID)
-}
-
-// stepFunc advances task.Current. cost is the time that all servers together have spent, or 0 if nothing was done.
-type stepFunc func(ctx context.Context, shard int32, task *pb.ScrubTask) (cost time.Duration, isComplete bool)
+// stepFunc is a method of Storage that advances a pass.
+type stepFunc func(shard int32, cursor string, maxBytes int64) (next string, readBytes int64, err error)
 
 // runRound gives one step to each pass that is due, so a large replica does not delay the others. The order is
 // random, so every pass advances even if restarts interrupt every round.
@@ -114,50 +108,53 @@ func (scrubber *Scrubber) runRound(ctx context.Context) (hasAdvanced bool) {
 		scrubber.appliedIndexes, scrubber.applyTime = indexes, time.Now()
 	}
 	shards := append(slices.Sorted(maps.Keys(indexes)), NodeFiles)
-	scrubber.states.retainVerifications(shards)
+	scrubber.states.retainTasks(shards)
 	for _, index := range rand.Perm(2 * len(shards)) {
-		var cost time.Duration
-		if shard := shards[index/2]; index%2 == 0 {
-			cost = scrubber.runStep(ctx, verifications, shard, scrubber.verifyFiles)
-		} else if scrubber.isLeader(shard) {
-			cost = scrubber.runStep(ctx, comparisons, shard, scrubber.compareRange)
+		switch shard, storage := shards[index/2], scrubber.config.Storage; {
+		case index%2 == 0:
+			hasAdvanced = scrubber.runStep(ctx, verifications, shard, storage.VerifyFiles, verifiedBytesPerStep) ||
+				hasAdvanced
+		case shard != NodeFiles:
+			hasAdvanced = scrubber.runStep(ctx, comparisons, shard, storage.VerifyContent, comparedBytesPerStep) ||
+				hasAdvanced
 		}
-		hasAdvanced = hasAdvanced || cost > 0
 	}
 	return hasAdvanced
 }
 
-func (scrubber *Scrubber) isLeader(shard int32) bool {
-	return shard != NodeFiles && scrubber.config.GetRouting().GetShards()[shard].GetLeader() == scrubber.config.NodeID
-}
-
-// runStep calls step if a pass of the task is due or in progress, and pauses in proportion to its cost.
-func (scrubber *Scrubber) runStep(ctx context.Context, kind taskKind, shard int32, step stepFunc) time.Duration {
+// runStep calls step if a pass of the task is due or in progress, and pauses in proportion to its cost. A pass
+// continues past corruption, since there may be more.
+func (scrubber *Scrubber) runStep(
+	ctx context.Context, kind taskKind, shard int32, step stepFunc, maxBytes int64,
+) (hasAdvanced bool) {
 	task, demand := scrubber.states.copyTask(kind, shard), scrubber.requests.getDemand()
 	if isPassDue(task, demand.requestIDs, time.Now()) {
-		task.Current = &pb.ScrubPass{
-			RequestIds: demand.requestIDs, StartTime: timestamppb.Now(),
-			// A request must not hide what the interrupted pass has found.
-			DivergenceCauses: task.GetCurrent().GetDivergenceCauses(), StoreIds: task.GetCurrent().GetStoreIds(),
-		}
+		task.Current = &pb.ScrubPass{RequestIds: demand.requestIDs, StartTime: timestamppb.Now()}
 	}
-	if task.Current == nil || ctx.Err() != nil {
-		return 0
+	pass, startTime := task.Current, time.Now()
+	if pass == nil || ctx.Err() != nil {
+		return false
 	}
-	cost, isComplete := step(ctx, shard, task)
-	if ctx.Err() != nil { // The server may have released its data directory.
-		return 0
+	next, readBytes, err := step(shard, pass.GetCursor(), maxBytes)
+	switch {
+	case ctx.Err() != nil: // The server may have released its data directory.
+		return false
+	case errors.Is(err, datadir.ErrCorrupt):
+		pass.CorruptionCause = cmp.Or(pass.CorruptionCause, pb.FormatError(err))
+	case err != nil:
+		slog.Debug("cannot verify a replica now", "shard", shard, "error", err)
+		return false
 	}
-	if isComplete {
-		task.Current.EndTime = timestamppb.Now()
-		task.Current, task.Previous = nil, task.Current
+	pass.Cursor, pass.ReadBytes = next, pass.ReadBytes+uint64(readBytes)
+	if next == "" {
+		pass.EndTime = timestamppb.Now()
+		task.Current, task.Previous = nil, pass
 	}
 	scrubber.states.storeTask(kind, shard, task)
-	demand.isFast = demand.isFast || isUrgent(task)
-	duration := computePause(cost, demand, time.Since(scrubber.applyTime))
+	duration := computePause(max(time.Since(startTime), minStepCost), demand, time.Since(scrubber.applyTime))
 	scrubber.states.saveIfDueWithin(duration)
 	scrubber.sleepUntilRequest(ctx, duration)
-	return cost
+	return true
 }
 
 func (scrubber *Scrubber) sleepUntilRequest(ctx context.Context, timeout time.Duration) {

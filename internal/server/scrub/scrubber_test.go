@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,8 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -33,9 +33,11 @@ var errDown = errors.New("the server is down")
 // fakeCluster has one shard on three servers, and runs in virtual time.
 type fakeCluster struct {
 	// mutex guards the fields of the cluster and its servers. A test holds it, except within runFor.
-	mutex    sync.Mutex
-	leaderID uint64
-	servers  map[uint64]*fakeServer
+	mutex         sync.Mutex
+	leaderID      uint64
+	voterIDs      []uint64
+	proposalCount int
+	servers       map[uint64]*fakeServer
 }
 
 type fakeServer struct {
@@ -45,30 +47,25 @@ type fakeServer struct {
 	scrubber *Scrubber
 	cancel   context.CancelFunc
 
-	// ranges has the checksum of each range.
-	ranges       [partCount]uint64
-	corruptFile  string
+	// These are the cursors at which a pass finds corruption, once.
+	corruptFile, corruptRange string
+	report                    *pb.DigestReport
+	// digestSum is what its replica computes at a pb.Command.SumDigests.
+	digestSum    uint64
 	isSaving     bool
 	appliedIndex uint64
 	savedState   *pb.ScrubState
 	busyTime     time.Duration
-	rebuildCount int
-	// copyCount is the number of installed checkpoints.
-	copyCount int
-	// While isCopyBlocked, a rebuild does not end.
-	isCopyBlocked bool
-	// readIndex is the applied index in each checksum. Those with different indexes are not comparable.
-	readIndex uint64
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := &fakeCluster{leaderID: 1, servers: map[uint64]*fakeServer{}}
+		cluster := &fakeCluster{leaderID: 1, voterIDs: []uint64{1, 2, 3}, servers: map[uint64]*fakeServer{}}
 		cluster.mutex.Lock()
 		defer cluster.mutex.Unlock()
 		defer cluster.runFor(time.Second)
 		for _, id := range []uint64{1, 2, 3} {
-			cluster.servers[id] = &fakeServer{cluster: cluster, id: id}
+			cluster.servers[id] = &fakeServer{cluster: cluster, id: id, report: new(pb.DigestReport)}
 		}
 		for _, server := range cluster.servers {
 			server.start()
@@ -87,7 +84,9 @@ func (cluster *fakeCluster) runFor(duration time.Duration) {
 func (cluster *fakeCluster) getRouting() *pb.Routing {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	return &pb.Routing{Shards: []*pb.ShardRoute{{Leader: cluster.leaderID, Voters: []uint64{1, 2, 3}}}}
+	return &pb.Routing{Shards: []*pb.ShardRoute{
+		{Leader: cluster.leaderID, Voters: cluster.voterIDs, Replicas: []uint64{1, 2, 3}},
+	}}
 }
 
 func (cluster *fakeCluster) getTask(nodeID uint64, kind taskKind) *pb.ScrubTask {
@@ -114,11 +113,12 @@ func getDuration(pass *pb.ScrubPass) time.Duration {
 
 func (server *fakeServer) start() {
 	ctx, cancel := context.WithCancel(context.Background())
-	server.cluster.mutex.Unlock() // New may call RebuildReplica.
+	server.cluster.mutex.Unlock() // New loads the saved state.
 	scrubber := New(Config{
 		NodeID: server.id, Storage: server, GetRouting: server.cluster.getRouting,
-		GetAddresses: func() map[uint64]string { return map[uint64]string{1: "", 2: "", 3: ""} },
-		GetClient:    func(id uint64) rpc.ScrubServiceClient { return fakeClient{server.cluster, id} },
+		GetReplicaCount: func() int { return 3 },
+		GetAddresses:    func() map[uint64]string { return map[uint64]string{1: "", 2: "", 3: ""} },
+		GetClient:       func(id uint64) rpc.ScrubServiceClient { return fakeClient{server.cluster, id} },
 	})
 	server.cluster.mutex.Lock()
 	server.cancel, server.scrubber = cancel, scrubber
@@ -147,13 +147,21 @@ func (server *fakeServer) VerifyFiles(shard int32, cursor string, _ int64) (stri
 	if shard == NodeFiles {
 		return "", 0, nil
 	}
+	return server.readPart(cursor, &server.corruptFile)
+}
+
+func (server *fakeServer) VerifyContent(_ int32, cursor string, _ int64) (string, int64, error) {
+	return server.readPart(cursor, &server.corruptRange)
+}
+
+func (server *fakeServer) readPart(cursor string, corruptCursor *string) (string, int64, error) {
 	time.Sleep(readDuration)
 	defer server.lock()()
 	server.busyTime += readDuration
 	cursor = cmp.Or(cursor, "0")
 	index, err := strconv.Atoi(cursor)
-	if cursor == server.corruptFile {
-		server.corruptFile, err = "", fmt.Errorf("file %s\xff %w", cursor, datadir.ErrCorrupt)
+	if cursor == *corruptCursor {
+		*corruptCursor, err = "", fmt.Errorf("part %s\xff %w", cursor, datadir.ErrCorrupt)
 	}
 	if index == partCount-1 {
 		return "", 1, err
@@ -161,37 +169,24 @@ func (server *fakeServer) VerifyFiles(shard int32, cursor string, _ int64) (stri
 	return strconv.Itoa(index + 1), 1, err
 }
 
-func (server *fakeServer) ComputeChecksum(
-	_ context.Context, request *pb.ChecksumRequest,
-) (*pb.ChecksumResponse, error) {
-	time.Sleep(readDuration)
+func (server *fakeServer) GetDigestReports() map[int32]*pb.DigestReport {
 	defer server.lock()()
-	server.busyTime += readDuration
-	index := request.GetCursor().GetLastStep()
-	checksum := &pb.ContentChecksum{Checksum: server.ranges[index], ReadBytes: 1, AppliedIndex: server.readIndex}
-	if index < partCount-1 {
-		checksum.Next = &pb.ContentCursor{LastStep: index + 1}
-	}
-	return &pb.ChecksumResponse{
-		Checksum: checksum, ReadDuration: durationpb.New(readDuration),
-		StoreId: strconv.Itoa(server.copyCount), IsCopy: server.copyCount > 0,
-	}, nil
+	return map[int32]*pb.DigestReport{0: proto.CloneOf(server.report)}
 }
 
-func (server *fakeServer) RebuildReplica(report *pb.DivergenceReport) {
+// Propose applies command on each running server, as a store does.
+func (server *fakeServer) Propose(_ int32, command *pb.Command) {
 	defer server.lock()()
-	if report.GetStoreId() != strconv.Itoa(server.copyCount) {
-		return
+	server.cluster.proposalCount++
+	for _, other := range server.cluster.servers {
+		switch report := other.report; {
+		case other.scrubber == nil || report.IsIncomplete:
+		case command.GetSumDigests() != 0:
+			report.Sum = &pb.DigestSum{Id: command.GetSumDigests(), Sum: other.digestSum}
+		case proto.Equal(report.Sum, command.GetConfirmDigests()):
+			report.IsMigrating = false
+		}
 	}
-	server.rebuildCount++
-	if !server.isCopyBlocked {
-		server.copyFrom(server.id%3 + 1)
-	}
-}
-
-func (server *fakeServer) copyFrom(sourceID uint64) {
-	server.copyCount++
-	server.ranges = server.cluster.servers[sourceID].ranges
 }
 
 func (server *fakeServer) LoadScrubState() (*pb.ScrubState, error) {
@@ -210,39 +205,16 @@ type fakeClient struct {
 	nodeID  uint64
 }
 
-func callServer[Request, Response any](
-	ctx context.Context, client fakeClient, method func(*Scrubber, context.Context, Request) (*Response, error),
-	request Request,
-) (*Response, error) {
+func (client fakeClient) PollScrub(
+	ctx context.Context, request *pb.ScrubRequest, _ ...grpc.CallOption,
+) (*pb.ScrubState, error) {
 	client.cluster.mutex.Lock()
 	scrubber := client.cluster.servers[client.nodeID].scrubber
 	client.cluster.mutex.Unlock()
 	if scrubber == nil {
 		return nil, errDown
 	}
-	return method(scrubber, ctx, request)
-}
-
-func (client fakeClient) PollScrub(
-	ctx context.Context, request *pb.ScrubRequest, _ ...grpc.CallOption,
-) (*pb.ScrubState, error) {
-	return callServer(ctx, client, (*Scrubber).PollScrub, request)
-}
-
-func (client fakeClient) ComputeChecksum(
-	ctx context.Context, request *pb.ChecksumRequest, _ ...grpc.CallOption,
-) (*pb.ChecksumResponse, error) {
-	return callServer(ctx, client, (*Scrubber).ComputeChecksum, request)
-}
-
-func (client fakeClient) ReportDivergence(
-	ctx context.Context, report *pb.DivergenceReport, _ ...grpc.CallOption,
-) (*emptypb.Empty, error) {
-	return callServer(ctx, client, (*Scrubber).ReportDivergence, report)
-}
-
-func (cluster *fakeCluster) listRebuildCounts() []int {
-	return []int{cluster.servers[1].rebuildCount, cluster.servers[2].rebuildCount, cluster.servers[3].rebuildCount}
+	return scrubber.PollScrub(ctx, request)
 }
 
 func TestBackgroundPassesRepeatWithinTheirShareOfTime(t *testing.T) {
@@ -257,7 +229,7 @@ func TestBackgroundPassesRepeatWithinTheirShareOfTime(t *testing.T) {
 			}
 		}
 		require.LessOrEqual(t, busyTime/3, time.Hour*backgroundPercent/100)
-		require.Equal(t, []int{0, 0, 0}, cluster.listRebuildCounts())
+		require.Zero(t, cluster.proposalCount)
 	})
 }
 
@@ -265,7 +237,7 @@ func TestPassesEndDespiteFrequentRestartsAndElections(t *testing.T) {
 	for _, uptime := range []time.Duration{2 * time.Second, 20 * time.Second} {
 		runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 			cluster.servers[2].corruptFile = strconv.Itoa(partCount - 1)
-			cluster.servers[3].ranges[partCount-1] = 1
+			cluster.servers[3].corruptRange = strconv.Itoa(partCount - 1)
 			for range 400 {
 				cluster.runFor(uptime)
 				cluster.leaderID = cluster.leaderID%3 + 1
@@ -275,23 +247,23 @@ func TestPassesEndDespiteFrequentRestartsAndElections(t *testing.T) {
 				}
 			}
 			require.Empty(t, cluster.servers[2].corruptFile)
-			require.Equal(t, []int{0, 0, 1}, cluster.listRebuildCounts())
+			require.Empty(t, cluster.servers[3].corruptRange)
 		})
 	}
 }
 
 func TestRequestedPassYieldsOnlyToRunningRuns(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		const leaderReadTime = 2 * partCount * readDuration
+		const readTime = 2 * partCount * readDuration
 		cluster.runFor(time.Minute)
 		idlePass := cluster.runRequest(t, &pb.ScrubRequest{Id: 1})
-		require.InEpsilon(t, leaderReadTime, getDuration(idlePass), 0.05, "it must also start at the first range")
+		require.InEpsilon(t, readTime, getDuration(idlePass), 0.05, "it must also start at the first range")
 
 		cluster.servers[1].isSaving = true
 		busyPass := cluster.runRequest(t, &pb.ScrubRequest{Id: 2})
-		require.InEpsilon(t, 2*leaderReadTime*100/requestedPercent, getDuration(busyPass), 0.05)
+		require.InEpsilon(t, readTime*100/requestedPercent, getDuration(busyPass), 0.05)
 		fastPass := cluster.runRequest(t, &pb.ScrubRequest{Id: 3, IsFast: true})
-		require.InEpsilon(t, leaderReadTime, getDuration(fastPass), 0.05)
+		require.InEpsilon(t, readTime, getDuration(fastPass), 0.05)
 
 		cluster.runFor(requestTimeout + 30*time.Second)
 		current := cluster.getTask(1, comparisons).GetCurrent()
@@ -300,175 +272,69 @@ func TestRequestedPassYieldsOnlyToRunningRuns(t *testing.T) {
 	})
 }
 
-func TestVerificationContinuesAfterCorruptionAndReportsValidText(t *testing.T) {
+func TestPassesContinueAfterCorruptionAndReportValidText(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.servers[2].corruptFile = "50"
+		cluster.servers[2].corruptFile, cluster.servers[2].corruptRange = "50", "50"
 		cluster.runRequest(t, &pb.ScrubRequest{Id: 1, IsFast: true})
 		cluster.runFor(pollInterval) // Server 3 learns of the result at its next poll.
-		pass := cluster.servers[3].scrubber.GetStates()[2].GetVerifications()[0].GetPrevious()
-		require.Equal(t, map[uint64]string{2: "file 50? is corrupt"}, pass.GetCorruptionCauses())
-		require.EqualValues(t, partCount, pass.GetReadBytes())
+		for _, kind := range []taskKind{verifications, comparisons} {
+			pass := kind(cluster.getStates(3)[2])[0].GetPrevious()
+			require.Equal(t, "part 50? is corrupt", pass.GetCorruptionCause())
+			require.EqualValues(t, partCount, pass.GetReadBytes())
+		}
 	})
 }
 
-func TestOnlyAnIntactMajorityCausesARebuild(t *testing.T) {
-	for name, test := range map[string]struct {
-		// wrongRanges has the index of a range by node id.
-		wrongRanges           map[uint64]int
-		isThirdServerDown     bool
-		expectedRebuildCounts []int
-	}{
-		"the leader differs":           {map[uint64]int{1: 10}, false, []int{1, 0, 0}},
-		"a follower differs":           {map[uint64]int{2: 0}, false, []int{0, 1, 0}},
-		"all differ in one range":      {map[uint64]int{1: 10, 2: 10}, false, []int{0, 0, 0}},
-		"two differ in two ranges":     {map[uint64]int{1: 10, 2: 20}, false, []int{0, 0, 0}},
-		"one differs, another is down": {map[uint64]int{2: 10}, true, []int{0, 0, 0}},
+func (cluster *fakeCluster) getStates(nodeID uint64) map[uint64]*pb.ScrubState {
+	scrubber := cluster.servers[nodeID].scrubber
+	cluster.mutex.Unlock()
+	defer cluster.mutex.Lock()
+	return scrubber.GetStates()
+}
+
+func (cluster *fakeCluster) countMigrations() (count int) {
+	for _, server := range cluster.servers {
+		if server.report.IsMigrating {
+			count++
+		}
+	}
+	return count
+}
+
+func TestMigrationEndsOnlyOnceEveryVoterHasTheSameSum(t *testing.T) {
+	for name, setFault := range map[string]func(cluster *fakeCluster, isFaulty bool){
+		"incomplete": func(cluster *fakeCluster, isFaulty bool) { cluster.servers[3].report.IsIncomplete = isFaulty },
+		"down": func(cluster *fakeCluster, isFaulty bool) {
+			if isFaulty {
+				cluster.servers[3].stop()
+			} else {
+				cluster.servers[3].start()
+			}
+		},
+		"replaced": func(cluster *fakeCluster, isFaulty bool) {
+			if cluster.voterIDs = []uint64{1, 2, 3}; isFaulty {
+				cluster.voterIDs = cluster.voterIDs[:2]
+			}
+		},
+		"different": func(cluster *fakeCluster, isFaulty bool) {
+			if cluster.servers[3].digestSum = 0; isFaulty {
+				cluster.servers[3].digestSum = 1
+			}
+		},
 	} {
 		runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-			for id, index := range test.wrongRanges {
-				cluster.servers[id].ranges[index] = id
-			}
-			if test.isThirdServerDown {
-				cluster.servers[3].stop()
-			}
-			cluster.runFor(20 * time.Minute)
-			require.Equal(t, test.expectedRebuildCounts, cluster.listRebuildCounts(), name)
-			pass := cluster.getTask(2, comparisons).GetPrevious()
-			require.Equal(t, slices.Max(test.expectedRebuildCounts) == 0, pass.GetConflict() != "", name)
-			require.Equal(t, test.isThirdServerDown, slices.Equal(pass.GetAbsentNodeIds(), []uint64{3}), name)
+			// The leader has built its store from the log alone.
+			cluster.servers[2].report.IsMigrating, cluster.servers[3].report.IsMigrating = true, true
+			setFault(cluster, true)
+			cluster.runFor(time.Minute)
+			require.Equal(t, 2, cluster.countMigrations(), name)
+			conflict := cluster.getStates(2)[1].GetConflicts()[0]
+			require.Equal(t, name == "different", strings.Contains(conflict, "servers [[1 2] [3]]"), name)
 
-			for _, server := range cluster.servers {
-				clear(server.ranges[:])
-			}
-			cluster.runFor(20 * time.Minute)
-			require.Empty(t, cluster.getTask(2, comparisons).GetPrevious().GetConflict(), name)
+			setFault(cluster, false)
+			cluster.runFor(2 * conflictInterval)
+			require.Zero(t, cluster.countMigrations(), name)
+			require.Empty(t, cluster.getStates(1)[1].GetConflicts(), name)
 		})
 	}
-}
-
-// runUntil polls the leader's comparison.
-func (cluster *fakeCluster) runUntil(t *testing.T, isDone func(*pb.ScrubTask) bool) {
-	for deadline := time.Now().Add(time.Hour); !isDone(cluster.getTask(1, comparisons)); cluster.runFor(readDuration) {
-		require.True(t, time.Now().Before(deadline))
-	}
-}
-
-func hasDivergence(task *pb.ScrubTask) bool { return len(task.GetCurrent().GetDivergenceCauses()) > 0 }
-
-func hasConflict(task *pb.ScrubTask) bool { return task.GetConflict() != "" }
-
-func TestCopyOfAWrongReplicaDoesNotOutvoteTheCorrectOne(t *testing.T) {
-	for _, isCopiedDuringPass := range []bool{false, true} {
-		runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-			cluster.servers[1].ranges[10] = 1
-			if isCopiedDuringPass {
-				cluster.runUntil(t, hasDivergence)
-			}
-			cluster.servers[2].copyFrom(1)
-			cluster.runFor(20 * time.Minute)
-			require.Equal(t, []int{0, 0, 0}, cluster.listRebuildCounts())
-			require.Contains(t, cluster.getTask(1, comparisons).GetConflict(), "servers [3] differ")
-		})
-	}
-}
-
-func TestCopyDoesNotMakeTheOtherReplicaCorrupt(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.servers[1].ranges[10] = 1
-		cluster.servers[2].copyFrom(1)
-		pass := cluster.runRequest(t, &pb.ScrubRequest{Id: 1})
-		require.Empty(t, pass.GetDivergenceCauses())
-		require.Empty(t, pass.GetCorruptionCauses())
-		require.Contains(t, pass.GetConflict(), "servers [2] are new copies")
-	})
-}
-
-func TestCopyDoesNotCountAfterAPassThatSkippedTheConflict(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.servers[1].ranges[10] = 1
-		cluster.servers[2].copyFrom(1)
-		cluster.runUntil(t, hasConflict)
-		cluster.servers[3].readIndex = 1
-		require.NotZero(t, cluster.runRequest(t, &pb.ScrubRequest{Id: 1}).GetChangingRangeCount())
-		cluster.servers[3].readIndex = 0
-		cluster.runRequest(t, &pb.ScrubRequest{Id: 2})
-		require.Equal(t, []int{0, 0, 0}, cluster.listRebuildCounts())
-		require.True(t, cluster.servers[3].scrubber.IsDisputed(0))
-
-		cluster.servers[1].copyFrom(3)
-		cluster.servers[2].copyFrom(3)
-		cluster.runRequest(t, &pb.ScrubRequest{Id: 3})
-		require.False(t, cluster.servers[1].scrubber.IsDisputed(0))
-	})
-}
-
-func TestCopyCountsOnceAllReplicasHaveAgreedWithIt(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.servers[2].copyFrom(1)
-		cluster.runFor(20 * time.Minute)
-		cluster.servers[3].ranges[10] = 1
-		cluster.runFor(20 * time.Minute)
-		require.Equal(t, []int{0, 0, 1}, cluster.listRebuildCounts())
-	})
-}
-
-func TestStoreIsNotRebuiltForTheContentOfItsPredecessor(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.servers[2].ranges[10] = 1
-		cluster.runUntil(t, hasDivergence)
-		cluster.servers[2].copyFrom(1)
-		cluster.runUntil(t, func(task *pb.ScrubTask) bool { return task.GetPrevious() != nil })
-		require.Equal(t, []int{0, 0, 0}, cluster.listRebuildCounts())
-		require.Equal(t, []uint64{2}, cluster.getTask(1, comparisons).GetPrevious().GetAbsentNodeIds())
-	})
-}
-
-func TestRestartResumesOnlyAnUnfinishedRebuild(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		server := cluster.servers[2]
-		server.ranges[10], server.isCopyBlocked = 1, true
-		cluster.runUntil(t, func(*pb.ScrubTask) bool { return server.rebuildCount == 1 })
-		server.isCopyBlocked = false
-		for range 2 {
-			server.stop()
-			server.start()
-			require.Equal(t, 2, server.rebuildCount)
-		}
-	})
-}
-
-func TestConflictOutlastsAnInterruptedOrIncompletePass(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.servers[2].ranges[10], cluster.servers[3].ranges[10] = 2, 3
-		cluster.runUntil(t, hasConflict)
-		cluster.servers[2].copyFrom(1)
-		cluster.servers[3].stop()
-		require.Empty(t, cluster.runRequest(t, &pb.ScrubRequest{Id: 1}).GetConflict())
-		require.True(t, hasConflict(cluster.getTask(1, comparisons)))
-
-		cluster.servers[3].copyFrom(1)
-		cluster.servers[3].start()
-		cluster.runRequest(t, &pb.ScrubRequest{Id: 2})
-		require.False(t, hasConflict(cluster.getTask(1, comparisons)))
-	})
-}
-
-func TestReturningServerLearnsOfADisputeBeforeItDeletesItsReplica(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		config := cluster.servers[3].scrubber.config
-		mayBeDisputed := func() bool { // The server has not polled the others yet.
-			cluster.mutex.Unlock()
-			defer cluster.mutex.Lock()
-			return New(config).MayBeDisputed(0)
-		}
-		cluster.servers[3].stop()
-		require.False(t, mayBeDisputed())
-		cluster.servers[1].ranges[10] = 1
-		cluster.runUntil(t, hasConflict)
-		require.True(t, mayBeDisputed())
-
-		cluster.servers[1].stop()
-		cluster.servers[2].stop()
-		require.True(t, mayBeDisputed(), "no server answers")
-	})
 }

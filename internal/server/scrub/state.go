@@ -42,18 +42,20 @@ func loadStateTable(config Config) *stateTable {
 	if err != nil {
 		slog.Warn("cannot load the progress of the scrub, so it starts again", "error", err)
 	}
-	return &stateTable{config: config, own: copyState(saved), peers: map[uint64]*pb.ScrubState{}}
+	table := &stateTable{config: config, own: copyState(saved), peers: map[uint64]*pb.ScrubState{}}
+	clear(table.own.Conflicts) // The next leader finds them again.
+	return table
 }
 
 // copyState returns maps that are not nil, with the same tasks.
 func copyState(state *pb.ScrubState) *pb.ScrubState {
 	copied := &pb.ScrubState{
 		Verifications: map[int32]*pb.ScrubTask{}, Comparisons: map[int32]*pb.ScrubTask{},
-		Divergences: map[int32]*pb.DivergenceReport{},
+		Conflicts: map[int32]string{},
 	}
 	maps.Copy(copied.Verifications, state.GetVerifications())
 	maps.Copy(copied.Comparisons, state.GetComparisons())
-	maps.Copy(copied.Divergences, state.GetDivergences())
+	maps.Copy(copied.Conflicts, state.GetConflicts())
 	return copied
 }
 
@@ -70,16 +72,20 @@ func (table *stateTable) saveIfDueWithin(duration time.Duration) {
 }
 
 func (table *stateTable) getOwnState() *pb.ScrubState {
+	reports := table.config.Storage.GetDigestReports()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	return copyState(table.own)
+	state := copyState(table.own)
+	state.DigestReports = reports
+	return state
 }
 
 func (table *stateTable) getStates() map[uint64]*pb.ScrubState {
+	own := table.getOwnState()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	states := maps.Clone(table.peers)
-	states[table.config.NodeID] = copyState(table.own)
+	states[table.config.NodeID] = own
 	return states
 }
 
@@ -93,37 +99,31 @@ func (table *stateTable) copyTask(kind taskKind, shard int32) *pb.ScrubTask {
 func (table *stateTable) storeTask(kind taskKind, shard int32, task *pb.ScrubTask) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	task.Sequence++
-	table.adoptTask(kind, shard, task)
+	kind(table.own)[shard] = task
 }
 
-// adoptTask keeps the task that has had more steps. If two leaders have advanced a comparison, either result is valid.
-func (table *stateTable) adoptTask(kind taskKind, shard int32, task *pb.ScrubTask) {
-	if tasks := kind(table.own); task.GetSequence() > tasks[shard].GetSequence() {
-		tasks[shard] = task
-	}
-}
-
-func (table *stateTable) storeDivergence(report *pb.DivergenceReport) {
+// storeConflict removes the shard's conflict if the new one is empty.
+func (table *stateTable) storeConflict(shard int32, conflict string) (isChanged bool) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	table.own.Divergences[report.GetShard()] = report
+	isChanged = table.own.Conflicts[shard] != conflict
+	if table.own.Conflicts[shard] = conflict; conflict == "" {
+		delete(table.own.Conflicts, shard)
+	}
+	return isChanged
 }
 
 func (table *stateTable) storePeerState(nodeID uint64, state *pb.ScrubState) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.peers[nodeID] = state
-	for shard, task := range state.GetComparisons() {
-		table.adoptTask(comparisons, shard, task)
-	}
 }
 
-// retainVerifications forgets the replicas that have moved away.
-func (table *stateTable) retainVerifications(shards []int32) {
+// retainTasks forgets the replicas that have moved away.
+func (table *stateTable) retainTasks(shards []int32) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	maps.DeleteFunc(table.own.Verifications, func(shard int32, _ *pb.ScrubTask) bool {
-		return !slices.Contains(shards, shard)
-	})
+	hasMoved := func(shard int32, _ *pb.ScrubTask) bool { return !slices.Contains(shards, shard) }
+	maps.DeleteFunc(table.own.Verifications, hasMoved)
+	maps.DeleteFunc(table.own.Comparisons, hasMoved)
 }

@@ -1,11 +1,7 @@
 package scrub
 
 import (
-	"context"
-	"errors"
-	"time"
-
-	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/replica"
@@ -37,34 +33,27 @@ func (host HostStorage) VerifyFiles(shard int32, cursor string, maxBytes int64) 
 	return host.GetHandle(int(shard)).VerifyFiles(cursor, maxBytes)
 }
 
-// ComputeChecksum implements Storage.
-func (host HostStorage) ComputeChecksum(
-	ctx context.Context, request *pb.ChecksumRequest,
-) (*pb.ChecksumResponse, error) {
-	handle := host.GetHandle(int(request.GetShard()))
-	if err := handle.WaitReadBarrier(ctx); err != nil {
-		return nil, err
-	}
-	// The id is read first, so that a new store is never rebuilt for the content of the replaced one.
-	storeID, isCopy := handle.IdentifyStateMachine()
-	local, isServing := handle.GetStateMachine()
-	if !isServing {
-		return nil, replica.ErrUnavailable
-	}
-	startTime := time.Now()
-	checksum, err := local.ComputeChecksum(request.GetCursor(), request.GetMaxBytes())
-	if laterID, _ := handle.IdentifyStateMachine(); laterID != storeID && err == nil {
-		return nil, replica.ErrUnavailable // The checksum may cover a peer's content, which isCopy does not reflect.
-	}
-	return &pb.ChecksumResponse{
-		Checksum: checksum, ReadDuration: durationpb.New(time.Since(startTime)), StoreId: storeID, IsCopy: isCopy,
-	}, err
+// VerifyContent implements Storage.
+func (host HostStorage) VerifyContent(shard int32, cursor string, maxBytes int64) (string, int64, error) {
+	return host.GetHandle(int(shard)).VerifyContent(cursor, maxBytes)
 }
 
-// RebuildReplica implements Storage.
-func (host HostStorage) RebuildReplica(report *pb.DivergenceReport) {
-	handle := host.GetHandle(int(report.GetShard()))
-	if storeID, _ := handle.IdentifyStateMachine(); storeID == report.GetStoreId() {
-		handle.ReplaceStateMachine(errors.New(report.GetCause()))
+// GetDigestReports implements Storage.
+func (host HostStorage) GetDigestReports() map[int32]*pb.DigestReport {
+	reports := map[int32]*pb.DigestReport{}
+	for shard := range host.GetAppliedIndexes() {
+		if local, exists := host.GetHandle(int(shard)).GetLocalStateMachine(); exists {
+			reports[shard] = local.GetDigestReport()
+		}
+	}
+	return reports
+}
+
+// Propose implements Storage.
+func (host HostStorage) Propose(shard int32, command *pb.Command) {
+	handle := host.GetHandle(int(shard))
+	data, err := proto.Marshal(command)
+	if term, isLeader, _ := handle.GetLeadership(); isLeader && err == nil {
+		handle.Propose(term, data, func(error) {})
 	}
 }

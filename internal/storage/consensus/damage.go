@@ -52,16 +52,3 @@ func (c *Core) ListRepairSources() (nodeIDs []uint64, hasIntactSource bool) {
 	}
 	return nodeIDs, hasIntactSource
 }
-
-// CountLiveVoters includes this replica.
-func (c *Core) CountLiveVoters() (count int) {
-	for _, peer := range c.sessions.peers {
-		if c.sessions.isLiveVoter(peer) {
-			count++
-		}
-	}
-	if c.self.isVoter() {
-		count++
-	}
-	return count
-}

@@ -81,7 +81,12 @@ func (d *Directory) KeepDamagedState(shard int, path string) error {
 	return d.keepState(shard, path, "state")
 }
 
-// KeepReplacedState is KeepDamagedState for a state machine that a damaged one has replaced, and that may therefore
+// GetDamagedStatePath returns where KeepDamagedState puts a state machine.
+func (d *Directory) GetDamagedStatePath(shard int) string {
+	return d.fs.PathJoin(d.getShardPath(shard), damagedName, "state")
+}
+
+// KeepReplacedState is KeepDamagedState for a state machine that a damaged or unverified one has replaced, and that may
 // have the only copy of a record. It replaces no other.
 func (d *Directory) KeepReplacedState(shard int, path string) error {
 	return d.keepState(shard, path, d.fs.PathBase(path))

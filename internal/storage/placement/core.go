@@ -71,6 +71,8 @@ type Replica struct {
 	SizeBytes uint64
 	// Damage is nil unless the replica is corrupt.
 	Damage error
+	// PendingCheck is as in pb.ServerReport.UnverifiedShards, or empty.
+	PendingCheck string
 }
 
 // State is what a server should store, run and announce. It is immutable.

@@ -26,7 +26,7 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 			MaxReplicaCount: int32(input.MaxReplicaCount), ReplicaBytes: map[int32]uint64{},
 			DiskLatencyNanoseconds: int64(input.DiskDelays.Latency), IsDiskHung: c.detectHungDisk(input.DiskDelays),
 			CorruptShards: map[int32]string{}, CorruptionCount: input.CorruptionCount,
-			WaitReasons: map[int32]string{},
+			WaitReasons: map[int32]string{}, UnverifiedShards: map[int32]string{},
 		},
 		OutsiderIds: c.listOutsiderIDs(),
 	}
@@ -36,6 +36,9 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 		own.Server.ReplicaBytes[int32(shard)] = replica.SizeBytes
 		if replica.Damage != nil {
 			own.Server.CorruptShards[int32(shard)] = pb.FormatError(replica.Damage)
+		}
+		if replica.PendingCheck != "" {
+			own.Server.UnverifiedShards[int32(shard)] = replica.PendingCheck
 		}
 		if replica.WaitReason != "" {
 			own.Server.WaitReasons[int32(shard)] = replica.WaitReason

@@ -43,7 +43,10 @@ func (g *Group[M]) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) e
 	g.fetchBackoff.Reset()
 	g.logger.Info("fetched a checkpoint", "index", checkpoint.AppliedIndex, "duration", time.Since(startTime))
 	checkpointCount.Inc()
-	g.events.push(func(core *consensus.Core) { core.HandleFetched(checkpoint) })
+	g.events.push(func(core *consensus.Core) {
+		g.updateDamaged(core)
+		core.HandleFetched(checkpoint)
+	})
 	return nil
 }
 
@@ -61,8 +64,8 @@ func (g *Group[M]) obtainCheckpoint(ctx context.Context, fetch consensus.Fetch) 
 		(fetched.isHalted() || len(transfer.ListDamagedNames(manifest)) == 0) {
 		return nil, errors.Join(damage, g.machines.destroy(fetched))
 	}
-	if err := g.retainOwnContent(ctx, fetched, fetch.Source, manifest); err != nil {
-		return nil, errors.Join(err, g.machines.destroy(fetched))
+	if err := g.machines.markUnverified(fetched); err != nil {
+		return nil, transfer.DiskError{Cause: errors.Join(err, g.machines.destroy(fetched))}
 	}
 	g.machines.fetched.Store(fetched)
 	return &consensus.Checkpoint{
@@ -190,14 +193,8 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 	fs, directory := g.host.config.FS, g.host.directory.ChooseOutgoingPath(g.shard)
 	defer func() { err = errors.Join(err, fs.RemoveAll(directory)) }()
 	current := g.machines.current.Load()
-	damage, isDisputed := current.state.GetDamage(), false
-	if damage == nil {
-		allowsMismatch := acceptsDamage || g.isReplacingVoterInConflict()
-		if isDisputed, err = g.checkContent(ctx, current, allowsMismatch); err != nil {
-			return err
-		}
-		defer current.contentCheck.finishTransfer()
-	} else if !acceptsDamage || !g.isUnrepairable(ctx, current) {
+	damage := current.state.GetDamage()
+	if damage != nil && (!acceptsDamage || !g.isUnrepairable(ctx, current)) {
 		return damage
 	}
 	manifest, err := g.createCheckpoint(current, directory)
@@ -207,8 +204,6 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 	if laterDamage := current.state.GetDamage(); damage == nil && laterDamage != nil || current.isHalted() {
 		return cmp.Or(laterDamage, ErrUnavailable)
 	}
-	manifest.IsDisputed = isDisputed
-	current.contentCheck.describeResult(manifest)
 	sender := &throttledSender{stream, throttle{limiter: g.host.transferLimiter.outgoing}}
 	return transfer.Send(sender, fs, directory, manifest, func(path string) error {
 		err := current.state.VerifyCheckpointFile(path)

@@ -57,8 +57,9 @@ func (s *digestState) add(data []byte) {
 }
 
 type digestMachine struct {
-	fs        vfs.FS
-	directory string
+	fs          vfs.FS
+	directory   string
+	isMigrating bool
 
 	mutex        sync.Mutex
 	state        digestState
@@ -157,8 +158,8 @@ type testNode struct {
 	result chan error
 	// hasFailed reports whether the last host ended with an error.
 	hasFailed bool
-	// isDisputed is the result of Host.IsDisputed.
-	isDisputed bool
+	// isMigrating is the result of IsMigrating of its state machines.
+	isMigrating bool
 }
 
 // smallLimits makes a few hundred entries enough to truncate the log.
@@ -286,13 +287,16 @@ func (c *testCluster) tryStart(id uint64) error {
 		return config.GetConnection(id), nil
 	}
 	config.OpenStateMachine = func(_ int, fs vfs.FS, directory string) (*digestMachine, error) {
-		return openDigestMachine(fs, directory)
+		opened, err := openDigestMachine(fs, directory)
+		if err == nil {
+			opened.isMigrating = node.isMigrating
+		}
+		return opened, err
 	}
 	host, err := Open(config)
 	if err != nil {
 		return err
 	}
-	host.IsDisputed = func(int) bool { return node.isDisputed }
 	listener := c.openListener()
 	server := grpc.NewServer(grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(16<<20),
 		grpc.WaitForHandlers(true))

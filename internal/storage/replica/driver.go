@@ -53,7 +53,6 @@ func (g *Group[M]) run(ctx context.Context) {
 		return g.tasks.consume(ctx, func(tasks []consensus.Task) error { return g.runTasks(ctx, tasks) })
 	})
 	start(g.runRepairs)
-	start(g.runCompletions)
 	goroutines.Wait()
 }
 
@@ -130,9 +129,6 @@ func (g *Group[M]) publishStatus(status consensus.Status) {
 		if status.Term != previous.Term || status.IsLeading != previous.IsLeading {
 			view.leadershipChanged = make(chan struct{})
 		}
-		if status.IsServing {
-			g.machines.current.Load().sourceID.Store(0)
-		}
 		g.view.Store(view)
 		close(previous.replaced)
 		if view.leadershipChanged != previous.leadershipChanged {
@@ -183,6 +179,7 @@ func (g *Group[M]) runTasks(ctx context.Context, tasks []consensus.Task) error {
 			err = g.machines.installFetched()
 		case consensus.DiscardCheckpoint:
 			err = g.machines.discardFetched()
+			g.events.push(g.updateDamaged)
 		case consensus.ApplyEntries:
 			err = g.loadTask(ctx, &task)
 			if err != nil {

@@ -131,6 +131,7 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 	if err != nil || contents.State.Term == 0 {
 		return err
 	}
+	g.updateDamaged(g.core)
 	return g.host.directory.CleanShard(g.shard, contents.State.StateNumber)
 }
 

@@ -117,10 +117,6 @@ type Host[M statemachine.StateMachine] struct {
 	diskMonitor     diskMonitor
 
 	foundDamageCount, repairedDamageCount atomic.Uint64
-	// HasConflict, if set before Run, reports whether a scrub has found replicas of shard to differ without a majority.
-	HasConflict func(shard int) bool
-	// IsDisputed, if set before Run, reports whether the local replica has not been found correct since a conflict.
-	IsDisputed func(shard int) bool
 
 	// failure ends with the first fatal error as its cause.
 	failure context.Context
@@ -137,8 +133,6 @@ func Open[M statemachine.StateMachine](config Config[M]) (*Host[M], error) {
 	}
 	config.BootID = max(rand.Uint64(), 1)
 	h := &Host[M]{config: config, transferLimiter: newTransferLimiter(config.Tuning.TransferBytesPerSecond)}
-	h.HasConflict = func(int) bool { return false }
-	h.IsDisputed = h.HasConflict
 	h.config.FS = timedFS{config.FS, &h.diskMonitor}
 	h.links = &peerLinks{
 		nodeID: config.NodeID, getConnection: config.GetConnection, getState: h.getState,

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -132,13 +131,15 @@ func flipLegacyRecordBit(database *pebble.DB, key, value []byte) error {
 }
 
 // editFirstRecord changes the store of node 1, which is stopped, under valid block checksums.
-func (c *storeCluster) editFirstRecord(edit recordEdit) {
+func (c *storeCluster) editFirstRecord(edit recordEdit) { c.editRecord((*pebble.Iterator).First, edit) }
+
+func (c *storeCluster) editRecord(seek func(*pebble.Iterator) bool, edit recordEdit) {
 	database, err := pebble.Open(filepath.Join(c.network.nodes[1].config.Directory, "shard-0/state-0"),
 		&pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
 	require.NoError(c.t, err)
-	iterator, err := database.NewIter(nil)
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte("r"), UpperBound: []byte("s")})
 	require.NoError(c.t, err)
-	require.True(c.t, iterator.SeekGE([]byte("r")))
+	require.True(c.t, seek(iterator))
 	require.NoError(c.t, edit(database, iterator.Key(), bytes.Clone(iterator.Value())))
 	require.NoError(c.t, errors.Join(iterator.Close(), database.Flush(), database.Close()))
 }
@@ -149,77 +150,16 @@ func startWithWrongRecord(t *testing.T, edit recordEdit) *storeCluster {
 	c := stopWithLaggingNode(t)
 	c.editFirstRecord(edit)
 	c.start(1, 2, 3)
-	c.waitUntilReady(2, 3)
 	return c
 }
 
-func TestRepair_CheckpointCopiesNoWrongValue(t *testing.T) {
-	t.Parallel()
-	startWithWrongRecord(t, flipRecordBit).requireIntact()
-}
-
-func TestRepair_CheckpointCopiesNoStoreThatLacksAKey(t *testing.T) {
-	t.Parallel()
-	c := startWithWrongRecord(t, deleteRecord)
-	require.True(t, c.isReadable(2, 0, 0), "node 2 has lost its copy of the record")
-	c.requireIntact()
-}
-
-func TestRepair_VoterKeepsTheStoreThatADisputedCheckpointReplaces(t *testing.T) {
-	t.Parallel()
-	c := stopWithLaggingNode(t)
-	c.editFirstRecord(flipLegacyRecordBit)
-	c.start(1, 2, 3)
-	c.waitUntilReady(2)
-	require.DirExists(t, c.hosts[2].directory.GetReplacedStatePath(0, 0))
-	c.hasConflict.Store(true) // Nodes 1 and 2 still differ, so node 3 waits for a scrub to report that.
-	c.waitUntilReady(3)
-}
-
-func TestRepair_NewReplicaCopiesNoValueThatAnotherReplicaContradicts(t *testing.T) {
-	t.Parallel()
-	c := startStoreCluster(t, consensus.Limits{})
-	for id := range c.hosts {
-		c.truncateLog(id)
+func TestRepair_CheckpointLosesNoRecordThatOnlyItsReceiverHas(t *testing.T) {
+	for name, edit := range map[string]recordEdit{
+		"changed": flipRecordBit, "changed without a checksum": flipLegacyRecordBit, "missing": deleteRecord,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			startWithWrongRecord(t, edit).requireIntact()
+		})
 	}
-	c.stop(1, 3)
-	c.editFirstRecord(flipLegacyRecordBit)
-	c.network.wipe(3)
-	c.start(1, 3)
-	hasMismatch := func(id uint64) bool {
-		check := &c.hosts[id].GetGroup(0).machines.current.Load().contentCheck
-		check.mutex.Lock()
-		defer check.mutex.Unlock()
-		return check.mismatch != nil
-	}
-	c.network.waitUntil("node 3 has asked for a checkpoint", func() bool {
-		return c.isReadable(3, 0, 0) || hasMismatch(1) || hasMismatch(2)
-	})
-	require.False(t, c.isReadable(3, 0, 0), "node 3 has copied one of two different replicas")
-	c.hosts[1].GetHandle(0).ReplaceStateMachine(errors.New("it differs"))
-	c.requireIntact()
-}
-
-func TestRepair_RoundsOfATransferShareOneComparison(t *testing.T) {
-	t.Parallel()
-	group := startStoreCluster(t, consensus.Limits{}).hosts[1].GetGroup(0)
-	source := group.machines.current.Load()
-	ctx, cancel := context.WithCancel(t.Context())
-	_, err := group.checkContent(ctx, source, false)
-	cancel() // Another comparison would fail.
-	require.NoError(t, err)
-	source.contentCheck.usedAt = time.Time{}
-	_, err = group.checkContent(ctx, source, false)
-	require.NoError(t, err)
-}
-
-func TestRepair_VoterKeepsItsStoreIfOnlyItsOwnComparisonFindsTheDifference(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	c := stopWithLaggingNode(t)
-	c.editFirstRecord(flipLegacyRecordBit)
-	c.refusesPages.Store(true)
-	c.start(1, 2, 3)
-	c.waitUntilReady(2)
-	require.DirExists(t, c.hosts[2].directory.GetReplacedStatePath(0, 0))
 }

@@ -3,13 +3,9 @@ package replica
 import (
 	"crypto/rand"
 	"errors"
-	"io/fs"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 )
 
@@ -19,33 +15,10 @@ type machine[M statemachine.StateMachine] struct {
 	stateNumber uint64
 	// instanceID is new each time a state machine is opened.
 	instanceID string
-	// isDisputed is set if the replicas differed when the state machine was fetched.
-	isDisputed bool
-	// isUncompared is set if a fetched state machine was not compared completely with the one that it replaces.
-	isUncompared bool
-	// sourceID is the node of which the state machine is a plain copy. It is 0 once the replica has served it, or it
-	// has taken content from elsewhere.
-	sourceID atomic.Uint64
 	// isRepaired is set if the state machine has halted, and its files are intact again.
 	isRepaired atomic.Bool
-	// repairID is the content of the file repairIDName, or nil without that file.
-	repairID     atomic.Pointer[[]byte]
-	contentCheck contentCheck
-	// uncomparedRepairCount is 0 without the file uncomparedName, and grows with each repair that writes it.
-	uncomparedRepairCount atomic.Uint64
-}
-
-// repairIDName is a file in the directory of a state machine that has taken content from a peer. Each such repair
-// writes a new random id to it.
-const repairIDName = "REPAIRED"
-
-// renewRepairID must precede the use of a peer's content, which may be wrong under valid checksums.
-func (m *machine[M]) renewRepairID(fileSystem vfs.FS) error {
-	m.sourceID.Store(0)
-	repairID := []byte(rand.Text())
-	m.repairID.Store(&repairID)
-	path := fileSystem.PathJoin(m.directory, repairIDName)
-	return datadir.WrapIOError("writing "+path, datadir.ReplaceFile(fileSystem, path, repairID))
+	// unverified is nil unless the state machine is a copy that has yet to be compared with its digests.
+	unverified atomic.Pointer[unverifiedCopy]
 }
 
 func (m *machine[M]) isHalted() bool { return errors.Is(m.state.GetDamage(), statemachine.ErrHalted) }
@@ -78,11 +51,7 @@ func (s *machineSet[M]) open(stateNumber uint64) (*machine[M], error) {
 		return nil, err
 	}
 	opened := &machine[M]{state: stateMachine, directory: directory, stateNumber: stateNumber, instanceID: rand.Text()}
-	repairID, err := datadir.ReadUncached(s.host.config.FS, s.host.config.FS.PathJoin(directory, repairIDName))
-	if !errors.Is(err, fs.ErrNotExist) { // An unreadable file proves a repair too.
-		opened.repairID.Store(&repairID)
-	}
-	opened.loadUncomparedMarker(s.host.config.FS)
+	opened.loadUnverifiedMarker(s.host.config.FS)
 	return opened, nil
 }
 
@@ -104,15 +73,16 @@ func (s *machineSet[M]) useCurrent(use func(*machine[M]) error) error {
 func (s *machineSet[M]) installFetched() error {
 	s.usage.Lock()
 	defer s.usage.Unlock()
-	replaced := s.current.Swap(s.fetched.Swap(nil))
-	mayLackRecords := s.getCurrent().GetDamage() != nil || s.current.Load().isDisputed
-	if mayLackRecords && (replaced.state.GetAppliedIndex() > 0 || replaced.isHalted()) {
-		return errors.Join(replaced.state.Close(), s.host.directory.KeepReplacedState(s.shard, replaced.directory))
-	}
-	if replaced.state.GetDamage() == nil && !s.current.Load().isUncompared || replaced.isRepaired.Load() {
+	replaced := s.current.Swap(s.fetched.Load())
+	s.fetched.Store(nil)
+	switch {
+	case replaced.isRepaired.Load(), replaced.state.GetAppliedIndex() == 0 && !replaced.isHalted():
 		return s.destroy(replaced)
+	case replaced.state.GetDamage() != nil && s.getCurrent().GetDamage() == nil:
+		return errors.Join(replaced.state.Close(), s.host.directory.KeepDamagedState(s.shard, replaced.directory))
 	}
-	return errors.Join(replaced.state.Close(), s.host.directory.KeepDamagedState(s.shard, replaced.directory))
+	return errors.Join(replaced.state.Close(), s.host.directory.KeepReplacedState(s.shard, replaced.directory),
+		s.removeIntermediateCopies(replaced))
 }
 
 func (s *machineSet[M]) discardFetched() error {

@@ -156,7 +156,7 @@ func (m *groupManager[M]) deleteGroup(group *Group[M]) error {
 	close(group.view.Load().leadershipChanged)
 	defer m.host.reporter.isStale.Notify()
 	// If the others are damaged too or differ from it, it may have records that they lack.
-	mayHaveOnlyCopy := group.machines.getCurrent().GetDamage() != nil || m.host.IsDisputed(group.shard)
+	mayHaveOnlyCopy := group.machines.getCurrent().GetDamage() != nil || group.machines.getCurrent().IsMigrating()
 	if err := group.close(); err != nil {
 		return err
 	}

@@ -5,9 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"outstep/internal/contexts"
@@ -20,8 +17,7 @@ import (
 )
 
 const (
-	damagePollInterval   = 100 * time.Millisecond
-	verifiedBytesPerPoll = 16 << 20
+	damagePollInterval = 100 * time.Millisecond
 	// logTruncationDelay lets the followers receive the entries of a damaged segment, or they would need a checkpoint.
 	logTruncationDelay = time.Second
 	// After a failed repair, the next one waits for a backoff plus retryDelayFactor times the duration of the failed
@@ -59,19 +55,20 @@ type repairer[M statemachine.StateMachine] struct {
 	foundAt, retryAt time.Time
 	backoff          *routing.Backoff
 	failureCount     int
-	// cursor is that of the verification of all files, unless isVerified.
-	cursor     string
-	isVerified bool
+	verification
 }
 
 func (g *Group[M]) runRepairs(ctx context.Context) error {
-	verifier := repairer[M]{Group: g}
+	var beforeShrinking verification
 	for ; ctx.Err() == nil; contexts.Sleep(ctx, damagePollInterval) {
 		isShrinking := g.view.Load().IsShrinking
 		if !isShrinking {
-			verifier = repairer[M]{Group: g}
+			beforeShrinking = verification{}
 		}
-		g.hasVerifiedFiles.Store(isShrinking && verifier.continueVerification())
+		g.hasVerifiedFiles.Store(isShrinking && g.continueVerification(&beforeShrinking))
+		if err := g.verifyCopy(ctx); err != nil {
+			return err
+		}
 		g.recordDamage(g.GetDamage())
 		if damage := g.firstDamage.Load(); damage != nil {
 			r := repairer[M]{Group: g, foundAt: time.Now(), backoff: routing.NewBackoff(minRepairDelay, maxRepairDelay)}
@@ -81,12 +78,18 @@ func (g *Group[M]) runRepairs(ctx context.Context) error {
 	return nil
 }
 
+// updateDamaged treats an unverified copy like a damaged replica, since it may need any other's data too.
+func (g *Group[M]) updateDamaged(core *consensus.Core) {
+	core.SetDamaged(g.firstDamage.Load() != nil || g.machines.hasUnverifiedCopy())
+}
+
 func (r *repairer[M]) repairReplica(ctx context.Context, damage error) {
 	r.logger.Error("the replica is corrupt; repairing it", "cause", damage)
 	r.host.foundDamageCount.Add(1)
 	r.host.reporter.isStale.Notify()
-	r.events.push(func(core *consensus.Core) { core.SetDamaged(true) })
-	for r.GetDamage() != nil || !r.continueVerification() {
+	r.events.push(r.updateDamaged)
+	// A disk that has damaged one file has probably damaged others, so the repair ends only once all are verified.
+	for r.GetDamage() != nil || !r.continueVerification(&r.verification) {
 		if index, cause := r.log.GetDamage(); cause != nil && time.Since(r.foundAt) > logTruncationDelay {
 			r.events.push(func(core *consensus.Core) { core.TruncateLog(index) })
 		}
@@ -96,20 +99,9 @@ func (r *repairer[M]) repairReplica(ctx context.Context, damage error) {
 		}
 	}
 	r.firstDamage.Store(nil)
-	r.events.push(func(core *consensus.Core) { core.SetDamaged(false) })
+	r.events.push(r.updateDamaged)
 	r.host.repairedDamageCount.Add(1)
 	r.logger.Info("repaired the replica", "duration", time.Since(r.foundAt))
-}
-
-// continueVerification reports whether the repair is complete. A disk that has damaged one file has probably damaged
-// others, so the replica counts as intact only once all are verified.
-func (r *repairer[M]) continueVerification() bool {
-	for remainingBytes := int64(verifiedBytesPerPoll); remainingBytes > 0 && !r.isVerified; {
-		next, readBytes, _ := r.VerifyFiles(r.cursor, remainingBytes) // GetDamage returns what it finds.
-		r.cursor, r.isVerified = next, next == ""
-		remainingBytes -= readBytes
-	}
-	return r.isVerified && r.GetDamage() == nil
 }
 
 func (r *repairer[M]) repairStateMachine(ctx context.Context) {
@@ -143,27 +135,9 @@ func (g *Group[M]) repairFiles(ctx context.Context, damaged *machine[M]) (isRepa
 	g.repairMutex.Lock()
 	defer g.repairMutex.Unlock()
 	var peers []statemachine.PageReader
-	fs, voterIDs, wasUncompared := g.host.config.FS, g.listOtherVoters(), damaged.uncomparedRepairCount.Load() > 0
 	nodeIDs, _ := g.listRepairSources()
-	var hasMissedVoter atomic.Bool
-	hasMissedVoter.Store(countCommonNodes(voterIDs, nodeIDs) < len(voterIDs))
-	recordRepair := sync.OnceValue(func() error {
-		return errors.Join(damaged.renewRepairID(fs), damaged.writeUncomparedMarker(fs))
-	})
 	for _, nodeID := range nodeIDs {
-		client := g.getClient(nodeID)
-		peers = append(peers, func(request *pb.PageRequest) (*pb.Page, error) {
-			ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
-			defer cancel()
-			page, err := client.ReadPage(ctx, request)
-			if err == nil {
-				err = recordRepair()
-			}
-			if err != nil && slices.Contains(voterIDs, nodeID) {
-				hasMissedVoter.Store(true)
-			}
-			return page, err
-		})
+		peers = append(peers, newPageReader(ctx, g.getClient(nodeID)))
 	}
 	for _, replaced := range g.openReplacedStates(damaged) {
 		defer replaced.Close()
@@ -173,20 +147,38 @@ func (g *Group[M]) repairFiles(ctx context.Context, damaged *machine[M]) (isRepa
 	if err != nil && !errors.Is(err, statemachine.ErrInvalid) {
 		g.logRepairFailure(err)
 	}
-	if err == nil && !wasUncompared && !hasMissedVoter.Load() && !damaged.isHalted() { // A halted one compares nothing.
-		damaged.removeUncomparedMarker(fs)
-	}
 	return err == nil
 }
 
-// openReplacedStates returns the state machines that damaged checkpoints have replaced since the last intact one. They
-// may have the only copy of a record.
+// newPageReader fails at once after a timeout, because a repair may delay Apply while it waits for a page.
+func newPageReader(ctx context.Context, client rpc.ReplicationServiceClient) statemachine.PageReader {
+	var timeoutErr error
+	return func(request *pb.PageRequest) (*pb.Page, error) {
+		if timeoutErr != nil {
+			return nil, timeoutErr
+		}
+		ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
+		defer cancel()
+		page, err := client.ReadPage(ctx, request)
+		timeoutErr = ctx.Err()
+		return page, err
+	}
+}
+
+// openReplacedStates returns the kept state machines that checkpoints have replaced, latest first. They may have the
+// only copy of a record.
 func (g *Group[M]) openReplacedStates(damaged *machine[M]) (states []M) {
 	history := g.log.GetContents().History
+	var directories []string
 	for stateNumber := damaged.stateNumber; stateNumber > 0; stateNumber-- {
-		directory := g.host.directory.GetReplacedStatePath(g.shard, stateNumber-1)
+		directories = append(directories, g.host.directory.GetReplacedStatePath(g.shard, stateNumber-1))
+	}
+	if damaged.unverified.Load() != nil {
+		directories = append(directories, g.host.directory.GetDamagedStatePath(g.shard))
+	}
+	for _, directory := range directories {
 		if _, err := g.host.config.FS.Stat(directory); err != nil {
-			break
+			continue
 		}
 		state, err := g.host.config.OpenStateMachine(g.shard, g.host.config.FS, directory)
 		if err != nil {
@@ -240,10 +232,8 @@ func (s *service[M]) ReadPage(ctx context.Context, request *pb.PageRequest) (*pb
 	if err != nil {
 		return nil, err
 	}
-	if !request.GetAllowsStale() {
-		ctx, cancel := context.WithTimeout(ctx, pageBarrierTimeout)
-		defer cancel()
-		_ = group.WaitReadBarrier(ctx)
-	}
+	ctx, cancel := context.WithTimeout(ctx, pageBarrierTimeout)
+	defer cancel()
+	_ = group.WaitReadBarrier(ctx)
 	return group.machines.getCurrent().ReadPage(request)
 }

@@ -192,7 +192,7 @@ func TestRepair_InvalidStateMachineIsReplacedAndKept(t *testing.T) {
 	c := startStoreCluster(t, smallLimits)
 	leader, raftIDs := c.waitForLeader(), c.listRaftIDs()
 	replaced, _ := c.hosts[leader].GetHandle(0).GetStateMachine()
-	c.hosts[leader].GetHandle(0).ReplaceStateMachine(errors.New("it differs from the majority"))
+	c.hosts[leader].GetGroup(0).ReplaceStateMachine(errors.New("its files contradict each other"))
 	_, err := replaced.GetRecord(1, world.AgentStep{})
 	require.ErrorIs(t, err, statemachine.ErrHalted)
 	c.saveSteps(30)

@@ -111,6 +111,7 @@ func (r *reporter[M]) gatherInput() placement.Input {
 	for shard, group := range r.host.groups.getCurrent() {
 		input.Replicas[shard] = placement.Replica{
 			Status: group.getReportedStatus(), SizeBytes: usage.replicaBytes[shard], Damage: group.GetDamage(),
+			PendingCheck: group.describePendingCheck(),
 		}
 	}
 	return input

@@ -20,6 +20,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/storage/store"
 	"outstep/internal/world"
@@ -38,7 +39,9 @@ func (*digestMachine) ReadPage(request *pb.PageRequest) (*pb.Page, error) {
 	return &pb.Page{End: request.GetEnd()}, nil
 }
 
-func (*digestMachine) CompareContent(context.Context, *statemachine.Comparison) error { return nil }
+func (*digestMachine) VerifyContent(string, int64) (string, int64, error) { return "", 0, nil }
+
+func (m *digestMachine) IsMigrating() bool { return m.isMigrating }
 
 func (*digestMachine) Repair(context.Context, []statemachine.PageReader) error {
 	return errors.ErrUnsupported
@@ -61,8 +64,6 @@ type storeCluster struct {
 	refusesPages atomic.Bool
 	// refusingID, unless 0, is a node from which no peer can read a page.
 	refusingID atomic.Uint64
-	// hasConflict is the result of Host.HasConflict.
-	hasConflict atomic.Bool
 }
 
 // startStoreCluster starts three nodes. With the default limits, their logs keep every entry until a restart.
@@ -115,7 +116,6 @@ func (c *storeCluster) start(ids ...uint64) {
 			},
 		})
 		require.NoError(c.t, err)
-		host.HasConflict = func(int) bool { return c.hasConflict.Load() }
 		listener := c.network.openListener()
 		server := grpc.NewServer(grpc.WaitForHandlers(true), grpc.UnaryInterceptor(c.newInterceptor(id)))
 		host.Register(server)
@@ -189,13 +189,17 @@ func (c *storeCluster) saveSteps(count int) {
 }
 
 func verifyHost(host *Host[*store.Store]) error {
-	for cursor, err := "", host.VerifyNodeFiles(); ; {
-		next, _, fileErr := host.GetHandle(0).VerifyFiles(cursor, 1<<20)
-		cursor, err = next, errors.Join(err, fileErr)
-		if cursor == "" {
-			return errors.Join(err, host.GetHandle(0).GetDamage())
+	handle, err := host.GetHandle(0), host.VerifyNodeFiles()
+	for _, verify := range []func(string, int64) (string, int64, error){handle.VerifyFiles, handle.VerifyContent} {
+		for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
+			var partErr error
+			if cursor, _, partErr = verify(cursor, 1<<20); partErr != nil && !errors.Is(partErr, datadir.ErrCorrupt) {
+				cursor = ""
+			}
+			err = errors.Join(err, partErr)
 		}
 	}
+	return errors.Join(err, handle.GetDamage())
 }
 
 // requireIntact verifies the files of all nodes until none is damaged, and then reads every record from each.

@@ -18,7 +18,7 @@ func isDiscardableCommand(encoded []byte) bool {
 	}
 	switch field.Name() {
 	case "drop_run", "put_run", "put_roster", "open_run", "rewind_run", "put_ledger", "put_cluster_map",
-		"put_reopenings":
+		"put_reopenings", "sum_digests", "confirm_digests":
 		return true
 	default:
 		return false

@@ -2,13 +2,11 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"strings"
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
-	"outstep/internal/storage/statemachine"
 )
 
 // A cursor of VerifyFiles is that of the log, or else this prefix and that of the state machine.
@@ -43,35 +41,60 @@ func (h *Handle[M]) VerifyFiles(cursor string, maxBytes int64) (next string, rea
 	return "", 0, ErrUnavailable
 }
 
+// VerifyContent is that of the state machine, which need not be serving.
+func (h *Handle[M]) VerifyContent(cursor string, maxBytes int64) (next string, readBytes int64, err error) {
+	group := h.host.GetGroup(h.shard)
+	if group == nil {
+		return "", 0, ErrUnavailable
+	}
+	defer h.host.reporter.isStale.Notify()
+	next, readBytes, err = group.machines.getCurrent().VerifyContent(cursor, maxBytes)
+	group.recordDamage(err)
+	return next, readBytes, err
+}
+
+// GetLocalStateMachine is GetStateMachine for a replica that need not be serving.
+func (h *Handle[M]) GetLocalStateMachine() (current M, ok bool) {
+	if group := h.host.GetGroup(h.shard); group != nil {
+		return group.machines.getCurrent(), true
+	}
+	return current, false
+}
+
+// verifiedBytesPerPoll is about what continueVerification reads in one call.
+const verifiedBytesPerPoll = 16 << 20
+
+// verification is a pass over the files of a replica, and then over its content.
+type verification struct {
+	cursor    string
+	passCount int
+}
+
+// continueVerification reports whether the replica is intact. It repeats a part in which it has found damage.
+func (g *Group[M]) continueVerification(pass *verification) bool {
+	steps := []func(string, int64) (string, int64, error){g.VerifyFiles, g.machines.getCurrent().VerifyContent}
+	for remainingBytes := int64(verifiedBytesPerPoll); remainingBytes > 0 && pass.passCount < len(steps); {
+		next, readBytes, err := steps[pass.passCount](pass.cursor, remainingBytes)
+		if err != nil { // GetDamage returns what it has found.
+			return false
+		}
+		if pass.cursor = next; next == "" {
+			pass.passCount++
+		}
+		remainingBytes -= readBytes
+	}
+	return pass.passCount == len(steps) && g.GetDamage() == nil
+}
+
+// GetReplicaCount returns the desired number of replicas of each shard.
+func (h *Host[M]) GetReplicaCount() int { return int(h.getState().Report.GetMap().GetReplicaCount()) }
+
 // GetDamage is Group.GetDamage.
 func (h *Handle[M]) GetDamage() error {
 	if group := h.host.GetGroup(h.shard); group != nil {
 		return group.GetDamage()
 	}
 	return nil
-}
-
-// IdentifyStateMachine returns an id that survives restarts, and changes when a checkpoint or a new disk replaces the
-// state machine or a peer repairs it. isCopy is false if the state machine was built only from the log.
-func (h *Handle[M]) IdentifyStateMachine() (id string, isCopy bool) {
-	group := h.host.GetGroup(h.shard)
-	if group == nil {
-		return "", false
-	}
-	current := group.machines.current.Load()
-	id = fmt.Sprintf("%x/%s", group.log.GetState().GetRaftId(), h.host.config.FS.PathBase(current.directory))
-	if repairID := current.repairID.Load(); repairID != nil {
-		return fmt.Sprintf("%s/%x", id, *repairID), true
-	}
-	return id, current.directory != h.host.directory.GetStatePath(h.shard, 0)
-}
-
-// ReplaceStateMachine is Group.ReplaceStateMachine for wrong content, which a restart must not forget.
-func (h *Handle[M]) ReplaceStateMachine(cause error) {
-	if group := h.host.GetGroup(h.shard); group != nil {
-		group.machines.getCurrent().Halt(fmt.Errorf("%w: %w", statemachine.ErrWrongContent, cause))
-		h.host.reporter.isStale.Notify()
-	}
 }
 
 // VerifyNodeFiles checks the files that belong to no shard. It returns datadir.ErrCorrupt after it has rewritten one.

@@ -15,7 +15,7 @@ var (
 	ErrHalted = errors.New("has halted")
 	// ErrInvalid is a cause of a halt that no repair removes. No other replica may use such a state machine's data.
 	ErrInvalid = errors.New("its content is invalid")
-	// ErrWrongContent is an ErrInvalid that no checksum shows, so the state machine stays halted after a restart.
+	// ErrWrongContent is an ErrInvalid that cannot be verified again, so the halt outlasts a restart.
 	ErrWrongContent = fmt.Errorf("%w", ErrInvalid)
 	// ErrNotOpened is an ErrInvalid that may be transient, so that a later attempt opens the state machine.
 	ErrNotOpened = fmt.Errorf("%w: it cannot be opened", ErrInvalid)
@@ -23,32 +23,6 @@ var (
 
 // PageReader calls ReadPage of another replica.
 type PageReader func(*pb.PageRequest) (*pb.Page, error)
-
-// Comparison is the state of StateMachine.CompareContent.
-type Comparison struct {
-	// Cursor is the lowest key that has not been compared.
-	Cursor []byte
-	// End, unless nil, is the lowest key that is not to be compared.
-	End []byte
-	// CopiesPeerValues takes a run's disputed keys and values from the peer, instead of reporting a mismatch.
-	CopiesPeerValues bool
-	// Peers is ignored where it fails. No peer has two calls at once.
-	Peers []PageReader
-	// BeforeRestore is called before keys that only a peer has are copied from it.
-	BeforeRestore func(keyCount int) error
-}
-
-// MismatchError reports a difference from a peer between Start and End in which either side may be correct.
-type MismatchError struct {
-	Start, End []byte
-	// Content describes Start for an operator.
-	Content string
-}
-
-func (err MismatchError) Error() string {
-	return fmt.Sprintf("the replica differs from another one at or after %s, so it is not copied until a scrub "+
-		"has made them equal; run `outstep cluster scrub`", err.Content)
-}
 
 // Entry is a committed log entry. Empty Data only advances the applied index.
 // Data is immutable and may be retained.
@@ -81,16 +55,17 @@ type StateMachine interface {
 	GetDamage() error
 	// VerifyFiles checks files from the disk, until it has read maxBytes. A pass begins and ends with an empty cursor.
 	VerifyFiles(cursor string, maxBytes int64) (next string, readBytes int64, err error)
+	// VerifyContent is VerifyFiles for the comparison of all keys with their digests. next is past any damage.
+	VerifyContent(cursor string, maxBytes int64) (next string, readBytes int64, err error)
+	// IsMigrating reports whether it has content of an earlier format, on whose digests the replicas have not agreed.
+	IsMigrating() bool
 	// VerifyCheckpointFile checks a file of a checkpoint of any replica. A failure is not recorded as damage.
 	VerifyCheckpointFile(path string) error
 	// ReportDamagedFile records that the named file of one of its own checkpoints is corrupt.
 	ReportDamagedFile(name string, cause error)
 	// ReadPage returns as much of the start of a range as it can read.
 	ReadPage(*pb.PageRequest) (*pb.Page, error)
-	// CompareContent reads every value from the cursor on, records the damage that it finds, and copies the keys that
-	// it lacks from the peers. After a MismatchError, the cursor is past that page.
-	CompareContent(ctx context.Context, comparison *Comparison) error
-	// Repair replaces the damaged files without changing the state, or returns an error. It may delay Apply.
+	// Repair replaces the damaged files and keys without changing the state, or returns an error. It may delay Apply.
 	// A halted state machine stays halted, but its checkpoints are then intact.
 	Repair(ctx context.Context, peers []PageReader) error
 	// Halt makes Apply and GetDamage return ErrHalted.

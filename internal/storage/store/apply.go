@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -31,6 +32,7 @@ func (store *Store) Apply(entries []statemachine.Entry) error {
 }
 
 // applyBatch applies a prefix of entries atomically. A rewind begins a new batch, because it reads the stored spans.
+// A sum of the digests ends one.
 func (store *Store) applyBatch(entries []statemachine.Entry) (remaining []statemachine.Entry, err error) {
 	update := &update{
 		store: store, batch: store.batch, index: store.GetAppliedIndex(), term: store.appliedTerm,
@@ -46,7 +48,7 @@ func (store *Store) applyBatch(entries []statemachine.Entry) (remaining []statem
 		}
 		var command pb.Command
 		err = proto.Unmarshal(entry.Data, &command)
-		if offset > 0 && command.GetRewindRun() != nil {
+		if offset > 0 && command.GetRewindRun() != nil || update.digestSumID != 0 {
 			return entries[offset:], update.commitBatch()
 		}
 		update.entryBytes += len(entry.Data)
@@ -91,6 +93,12 @@ func (update *update) applyCommand(command *pb.Command) error {
 		return writeMessage(update.batch, []byte{prefixRoster}, kind.PutRoster)
 	case *pb.Command_PutClusterMap:
 		return writeMessage(update.batch, []byte{prefixMap}, kind.PutClusterMap)
+	case *pb.Command_SumDigests:
+		update.digestSumID = kind.SumDigests
+		return nil
+	case *pb.Command_ConfirmDigests:
+		update.store.confirmDigests(kind.ConfirmDigests)
+		return nil
 	default:
 		// Skipping the command would make this replica diverge.
 		return errors.New("unknown command kind, possibly written by a newer version")
@@ -103,8 +111,9 @@ func (update *update) createRun(definition *pb.CreateRun) error {
 	if err != nil || found.run != nil || found.isModified { // A modified run that does not exist was just dropped.
 		return err
 	}
-	wasDropped, err := hasKey(update.store.database, appendRunKey(nil, prefixDropped, uid))
-	if err != nil || wasDropped {
+	marker := appendRunKey(nil, prefixDropped, uid)
+	wasDropped, err := hasKey(update.store.database, marker)
+	if err = cmp.Or(err, update.store.verifyKeys(makeKeyRange(marker))); err != nil || wasDropped {
 		return err
 	}
 	run := newRun(update.store.config, &pb.StoredRun{Definition: definition}, nil)
@@ -160,7 +169,7 @@ func (update *update) writeRecords(run *run, records []byte) error {
 		} else if hasSubscription {
 			run.pending.summaries = appendSummary(run.pending.summaries, record, run.firstStep)
 		}
-		return update.writeRecord(run.uid, record, encoded)
+		return update.writeRecord(run, record, encoded)
 	})
 }
 
@@ -180,16 +189,17 @@ func appendStoredSummary(buffer []byte, record *world.Record, encodedBytes int) 
 }
 
 // writeRecord adds a summary to a large record, so that FollowRun need not read it.
-func (update *update) writeRecord(uid world.RunUID, record *world.Record, encoded []byte) error {
+func (update *update) writeRecord(run *run, record *world.Record, encoded []byte) error {
 	var buffer [recordKeyBytes]byte
 	update.summary = appendStoredSummary(update.summary[:0], record, len(encoded))
 	if len(update.summary) > 0 {
-		key := appendRecordKey(buffer[:0], prefixSummary, uid, record.AgentStep)
+		key := appendRecordKey(buffer[:0], prefixSummary, run.uid, record.AgentStep)
 		if err := writeValue(update.batch, key, update.summary); err != nil {
 			return err
 		}
 	}
-	update.store.writes.addRecord(uid, record, encoded)
+	run.pending.digests.changes.addRecord(run.uid, record, encoded, update.summary)
+	update.store.writes.addRecord(run.uid, record, encoded)
 	return nil
 }
 

@@ -29,7 +29,7 @@ func (update *update) putCatalogEntry(entry *pb.Run) error {
 
 func (update *update) deleteCatalogEntry(uid world.RunUID) error {
 	key, entry := appendRunKey(nil, prefixCatalog, uid), new(pb.Run)
-	if err := readMessage(update.store.database, key, entry); err != nil {
+	if err := update.store.readVerifiedMessage(key, entry); err != nil {
 		return err
 	}
 	name := cmp.Or(update.names[uid], entry.GetName())
@@ -38,12 +38,12 @@ func (update *update) deleteCatalogEntry(uid world.RunUID) error {
 }
 
 // readLatestLedger replaces the ledger of entry if a PutLedger command has saved a later version.
-func readLatestLedger(database *pebble.DB, entry *pb.Run) error {
+func (store *Store) readLatestLedger(entry *pb.Run) error {
 	if !entry.IsActive() {
 		return nil
 	}
 	ledger := new(pb.Ledger)
-	err := readMessage(database, appendRunKey(nil, prefixLedger, world.RunUID(entry.GetUid())), ledger)
+	err := store.readVerifiedMessage(appendRunKey(nil, prefixLedger, world.RunUID(entry.GetUid())), ledger)
 	if ledger.GetVersion() > entry.GetLedger().GetVersion() {
 		entry.Ledger = ledger
 	}
@@ -52,15 +52,15 @@ func readLatestLedger(database *pebble.DB, entry *pb.Run) error {
 
 // GetRun returns the visible run of this name. It reads no entry of another name.
 func (store *Store) GetRun(name string) (found *pb.Run, err error) {
-	err = store.useDatabase(func(database *pebble.DB) error {
-		return iterateRange(database, makeNameRange(name), func(iterator *pebble.Iterator) error {
+	err = store.useDatabase(func(*pebble.DB) error {
+		return store.iterateVerifiedRange(makeNameRange(name), func(iterator *pebble.Iterator) error {
 			entry := new(pb.Run)
-			err := readMessage(database, appendRunKey(nil, prefixCatalog, decodeTrailingUID(iterator.Key())), entry)
+			err := store.readVerifiedMessage(appendRunKey(nil, prefixCatalog, decodeTrailingUID(iterator.Key())), entry)
 			if err != nil || !entry.IsVisible() || entry.GetName() != name {
 				return err
 			}
 			found = entry
-			return readLatestLedger(database, entry)
+			return store.readLatestLedger(entry)
 		})
 	})
 	if err == nil && found == nil {
@@ -71,14 +71,14 @@ func (store *Store) GetRun(name string) (found *pb.Run, err error) {
 
 // ListRuns returns the catalog in UID order, staging and deleting runs included.
 func (store *Store) ListRuns() (runs []*pb.Run, err error) {
-	err = store.useDatabase(func(database *pebble.DB) error {
-		return iterateRange(database, makePrefixRange(prefixCatalog), func(iterator *pebble.Iterator) error {
+	err = store.useDatabase(func(*pebble.DB) error {
+		return store.iterateVerifiedRange(makePrefixRange(prefixCatalog), func(iterator *pebble.Iterator) error {
 			entry := new(pb.Run)
 			if err := decodeMessage(iterator, entry); err != nil {
 				return err
 			}
 			runs = append(runs, entry)
-			return readLatestLedger(database, entry)
+			return store.readLatestLedger(entry)
 		})
 	})
 	return runs, err
@@ -87,16 +87,16 @@ func (store *Store) ListRuns() (runs []*pb.Run, err error) {
 // GetRoster returns the saved roster, which is initially empty.
 func (store *Store) GetRoster() (*pb.Roster, error) {
 	roster := new(pb.Roster)
-	return roster, store.useDatabase(func(database *pebble.DB) error {
-		return readMessage(database, []byte{prefixRoster}, roster)
+	return roster, store.useDatabase(func(*pebble.DB) error {
+		return store.readVerifiedMessage([]byte{prefixRoster}, roster)
 	})
 }
 
 // GetClusterMap returns the saved cluster map, or nil if there is none.
 func (store *Store) GetClusterMap() (*pb.ClusterMap, error) {
 	clusterMap := new(pb.ClusterMap)
-	err := store.useDatabase(func(database *pebble.DB) error {
-		return readMessage(database, []byte{prefixMap}, clusterMap)
+	err := store.useDatabase(func(*pebble.DB) error {
+		return store.readVerifiedMessage([]byte{prefixMap}, clusterMap)
 	})
 	if err != nil || clusterMap.GetVersion() == 0 {
 		return nil, err

@@ -25,9 +25,9 @@ func TestFlush_KeepsNoCopyOfATableOfFinishedSteps(t *testing.T) {
 		require.NoError(t, errors.Join(compactAll(store), store.Flush()))
 		files, err := store.listLiveFiles(store.database)
 		require.NoError(t, err)
-		require.Len(t, files, 2)
+		require.Len(t, files, 4) // The metadata, the records, and the digests of both.
 		for _, file := range files {
-			require.Equal(t, isUnfinished || file.ranges[0].Start[0] != prefixRecord, store.hasCopy(file.path))
+			require.Equal(t, isUnfinished || file.ranges[0].Start[0] < prefixRecord, store.hasCopy(file.path))
 		}
 		applyCommands(t, store, makeSave(1, makeRecord(1, 5, 1)))
 	}

@@ -18,9 +18,9 @@ import (
 
 // Corruption has three degrees:
 //
-//   - A file is damaged. Every block has a checksum, so only the reads of the damaged blocks fail, and the store
-//     continues until Repair replaces the file.
-//   - Apply needed such a block. The store halts, and continues as a checkpoint of itself after Repair.
+//   - A file is damaged, or a bucket differs from its digest. Only the reads that need it fail, and the store
+//     continues until Repair replaces it.
+//   - Apply needed it. The store halts, and continues as a checkpoint of itself after Repair.
 //   - The content is invalid, or Pebble cannot open it. The store halts, and only a peer's checkpoint replaces it.
 
 // Pebble retries a failed background job at once, and offers no way to delay it, so the failed read itself waits. The
@@ -199,13 +199,9 @@ func newDamageError(path string, cause error) error {
 	return fmt.Errorf("%s %w: %s", path, datadir.ErrCorrupt, cause.Error())
 }
 
-// newContentError describes keys that contradict each other, although their checksums are correct.
-func newContentError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: %s", statemachine.ErrWrongContent, fmt.Sprintf(format, arguments...))
-}
-
 func newSplitError(cause error) error {
-	return newContentError("a repair may have dropped keys of a table that it split: %v", cause)
+	return fmt.Errorf("%w: a repair may have dropped keys of a table that it split: %s",
+		statemachine.ErrWrongContent, cause.Error())
 }
 
 func isUnreadable(err error) bool {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,30 +11,32 @@ import (
 	"outstep/internal/world"
 )
 
-// Summaries and the message index are functions of the records, so a repair computes those that no replica can read.
+// Summaries, the message index and their digests are functions of the records, so a repair computes those that no
+// replica can read.
 // The index needs that most: its tables overlap, so one damaged block fails the reads of keys in other tables too.
 
 // derivedPageBytes bounds the memory of derivePage, which reads a period's records once for each page.
 const derivedPageBytes = 32 << 20
 
-func isDerivedPrefix(prefix byte) bool { return prefix == prefixSummary || prefix == prefixMessage }
+func isDerivedPrefix(prefix byte) bool {
+	return prefix == prefixSummary || prefix == prefixMessage || slices.Contains(bucketDigestPrefixes, prefix)
+}
 
 // derivePage is readPage for a derived prefix. The page ends within the period of messages in which it starts.
 func (s *salvager) derivePage(section section, maxBytes int) (*pb.Page, error) {
 	prefix, uid := section.Start[0], section.run.uid
 	startStep := decodeRecordKey(slices.Concat(section.Start, make([]byte, recordKeyBytes))).Step
 	periodStart := getPeriodStart(max(startStep, section.run.firstStep))
-	makePeriodRange := func(prefix byte) pebble.KeyRange {
-		return pebble.KeyRange{
-			Start: makeRangeAbove(prefix, uid, periodStart-1).Start,
-			End:   makeRangeAbove(prefix, uid, periodStart+messagePeriodSteps-1).Start,
-		}
-	}
-	sorter := &pageSorter{KeyRange: section.KeyRange, maxBytes: maxBytes}
-	sorter.End = getLowerKey(section.End, makePeriodRange(prefix).End)
-	err := s.visitRange(makePeriodRange(prefixRecord), func(_, value []byte) error {
-		return deriveEntries(uid, value, sorter.addKey)
+	periodEnd := periodStart + messagePeriodSteps - 1
+	sorter, digests := &pageSorter{KeyRange: section.KeyRange, maxBytes: maxBytes}, digestTable{}
+	sorter.End = getLowerKey(section.End, makeRangeAbove(prefix, uid, periodEnd).Start[:stepKeyBytes])
+	err := s.visitRange(makeStepRange(prefixRecord, uid, periodStart, periodEnd), func(key, value []byte) error {
+		payload, err := decodeValue(key, value)
+		return cmp.Or(err, deriveEntries(uid, payload, digests, sorter.addKey))
 	})
+	for bucket, digest := range digests {
+		sorter.addKey(bucket.appendDigestKey(nil), digest.appendTo(nil))
+	}
 	sorter.sortEntries()
 	page := &pb.Page{End: sorter.End, AppliedIndex: s.store.GetAppliedIndex()}
 	for _, entry := range sorter.entries {
@@ -42,10 +45,12 @@ func (s *salvager) derivePage(section section, maxBytes int) (*pb.Page, error) {
 	return page, err
 }
 
-// deriveEntries passes the summaries and index entries of encoded records to addEntry.
-func deriveEntries(uid world.RunUID, records []byte, addEntry func(key, value []byte)) error {
+// deriveEntries passes the summaries and index entries of encoded records to addEntry, and adds all to digests.
+func deriveEntries(uid world.RunUID, records []byte, digests digestTable, addEntry func(key, value []byte)) error {
 	return decodeRecords(records, func(record *world.Record, encoded []byte) error {
-		if summary := appendStoredSummary(nil, record, len(encoded)); len(summary) > 0 {
+		summary := appendStoredSummary(nil, record, len(encoded))
+		digests.addRecord(uid, record, encoded, summary)
+		if len(summary) > 0 {
 			addEntry(appendRecordKey(nil, prefixSummary, uid, record.AgentStep), summary)
 		}
 		var queue writeQueue
@@ -66,15 +71,12 @@ type pageSorter struct {
 
 type pageEntry struct{ key, value []byte }
 
-func (entry pageEntry) equals(other pageEntry) bool {
-	return bytes.Equal(entry.key, other.key) && bytes.Equal(entry.value, other.value)
-}
-
-func (sorter *pageSorter) addKey(key, value []byte) {
+func (sorter *pageSorter) addKey(key, payload []byte) {
 	if bytes.Compare(key, sorter.Start) < 0 || bytes.Compare(key, sorter.End) >= 0 {
 		return
 	}
-	sorter.entries = append(sorter.entries, pageEntry{key, slices.Clone(value)})
+	value := appendValue(nil, key, payload)
+	sorter.entries = append(sorter.entries, pageEntry{key, value})
 	sorter.usedBytes += len(key) + len(value)
 	if sorter.usedBytes <= sorter.maxBytes {
 		return

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/internal/storage/statemachine"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/world"
 )
 
@@ -21,7 +21,6 @@ func TestReadMessages_VerifiesNoMessageByADiscardedRecordOfItsSender(t *testing.
 	}
 	_, err := store.ReadMessages(&pb.ReadMessagesRequest{
 		Run: &pb.ShardRun{RunUid: uint64(testUID)}, Cursors: []*pb.MailboxKey{{}, {Recipient: 1}}, LastStep: 4,
-		OmitsBodies: true, VerifiesMessages: true,
 	})
-	require.ErrorIs(t, err, statemachine.ErrWrongContent)
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
 }

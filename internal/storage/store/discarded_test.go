@@ -1,21 +1,20 @@
 package store
 
 import (
+	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 )
 
 // openRewound returns a store whose run was rewound from step 9 to 2, and the entries that this has deleted for good.
@@ -48,9 +47,9 @@ func openRewound(t *testing.T) (store *Store, discarded []pageEntry) {
 	})
 }
 
-// listRunEntries returns the records, summaries and messages.
+// listRunEntries returns the records, summaries and messages, as stored.
 func listRunEntries(t *testing.T, store *Store) (entries []pageEntry) {
-	page, err := store.ReadPage(&pb.PageRequest{Start: []byte{prefixRecord}, End: []byte{0xff}})
+	page, err := store.ReadPage(&pb.PageRequest{Start: []byte{prefixRecord}, End: []byte{prefixMessage + 1}})
 	require.NoError(t, err)
 	for index, key := range page.GetKeys() {
 		entries = append(entries, pageEntry{key, page.GetValues()[index]})
@@ -59,67 +58,74 @@ func listRunEntries(t *testing.T, store *Store) (entries []pageEntry) {
 }
 
 func setEntry(t *testing.T, store *Store, entry pageEntry) {
-	require.NoError(t, store.database.Set(entry.key, appendValue(nil, entry.key, entry.value), pebble.NoSync))
+	require.NoError(t, store.database.Set(entry.key, entry.value, pebble.NoSync))
 }
 
-func compareStores(t *testing.T, store, peer *Store, copiesPeerValues bool) error {
-	return store.CompareContent(t.Context(), &statemachine.Comparison{
-		Peers: listPeers(peer), CopiesPeerValues: copiesPeerValues, BeforeRestore: func(int) error { return nil },
-	})
-}
-
-func TestCompareContent_CopiesNoKeyThatARewindHasDeleted(t *testing.T) {
+func TestRepair_RemovesEachKeyThatARewindHasDeleted(t *testing.T) {
 	intact, discarded := openRewound(t)
 	faulty, _ := openRewound(t)
-	expected := listRunEntries(t, intact)
+	expected := readAllKeys(t, intact)
 	for _, entry := range discarded {
 		setEntry(t, faulty, entry)
-		for _, copiesPeerValues := range []bool{false, true} {
-			require.NoError(t, compareStores(t, intact, faulty, copiesPeerValues), "key %x", entry.key)
-			require.Len(t, listRunEntries(t, intact), len(expected), "key %x", entry.key)
-		}
+		require.ErrorIs(t, verifyContent(faulty), datadir.ErrCorrupt, "key %x", entry.key)
+		require.NotErrorIs(t, faulty.GetDamage(), statemachine.ErrHalted)
+		requireRepair(t, faulty, intact)
+		require.Equal(t, expected, readAllKeys(t, faulty))
 	}
 }
 
-func TestCompareContent_HaltsAStoreWithAKeyThatARewindHasDeleted(t *testing.T) {
-	intact, discarded := openRewound(t)
-	for _, entry := range sampleCases(discarded) {
-		faulty, _ := openRewound(t)
-		setEntry(t, faulty, entry)
-		require.ErrorAs(t, compareStores(t, faulty, intact, true), new(statemachine.MismatchError), "key %x", entry.key)
-		require.ErrorIs(t, compareStores(t, faulty, intact, false), statemachine.ErrWrongContent, "key %x", entry.key)
-		require.ErrorIs(t, faulty.GetDamage(), statemachine.ErrHalted)
-	}
-}
-
-func TestCompareContent_RestoresEachKeyOfARewoundRun(t *testing.T) {
+func TestRepair_RestoresEachKeyOfARewoundRun(t *testing.T) {
 	intact, _ := openRewound(t)
 	incomplete, _ := openRewound(t)
-	expected := listRunEntries(t, intact)
-	for _, entry := range expected {
+	expected := readAllKeys(t, intact)
+	for _, entry := range listRunEntries(t, intact) {
 		require.NoError(t, incomplete.database.Delete(entry.key, pebble.NoSync))
-		require.NoError(t, compareStores(t, intact, incomplete, false), "key %x", entry.key)
-		require.NoError(t, compareStores(t, incomplete, intact, false), "key %x", entry.key)
-		require.Equal(t, expected, listRunEntries(t, incomplete))
+		require.ErrorIs(t, verifyContent(incomplete), datadir.ErrCorrupt, "key %x", entry.key)
+		requireRepair(t, incomplete, intact)
+		require.Equal(t, expected, readAllKeys(t, incomplete))
 	}
 }
 
-func TestCompareContent_KeepsBothOfTwoRecordsForOneStep(t *testing.T) {
+func TestRepair_ReplacesADiscardedRecordByTheSpanOfItsStep(t *testing.T) {
 	intact, discarded := openRewound(t)
 	faulty, _ := openRewound(t)
 	spanKey := appendSpanLength(appendRecordKey(nil, prefixRecord, testUID, world.AgentStep{Step: 3}), 4)
 	require.NoError(t, faulty.database.Delete(spanKey, pebble.NoSync))
-	setEntry(t, faulty, discarded[0]) // It is the call of agent 0 at step 3.
-	for _, stores := range [][]*Store{{intact, faulty}, {faulty, intact}} {
-		expected := listRunEntries(t, stores[0])
-		require.ErrorAs(t, compareStores(t, stores[0], stores[1], false), new(statemachine.MismatchError))
-		require.Equal(t, expected, listRunEntries(t, stores[0]))
-	}
+	setEntry(t, faulty, discarded[0]) // It is the call of agent 0 at step 3, so the step has the right count.
+	_, err := faulty.GetRecord(testUID, world.AgentStep{Step: 3})
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
+	requireRepair(t, faulty, intact)
+	require.Equal(t, readAllKeys(t, intact), readAllKeys(t, faulty))
 }
 
-func TestCompareContent_ReportsTheMetadataOfADroppedRun(t *testing.T) {
+func TestGetRecord_ReturnsNoDiscardedVersionOfAKey(t *testing.T) {
+	store, _ := openRewound(t)
+	record := makeRecord(1, 3, 2000)
+	key := appendRecordKey(nil, prefixRecord, testUID, record.AgentStep)
+	setEntry(t, store, pageEntry{key, appendValue(nil, key, encodeRecords(record))})
+	_, err := store.GetRecord(testUID, record.AgentStep)
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
+}
+
+func TestGetRecord_VerifiesALargeStepAgainAfterAFlush(t *testing.T) {
+	store, generation := openStore(t, makeConfig(vfs.NewMem())), &pb.Generation{Id: 1}
+	applyCommands(t, store, makeCreate(testUID, 50, 0, 9), makeSave(testUID, makeSteps(50, 0, 1, 900)...),
+		makeRewind(testUID, 0, generation), makeOpen(testUID, 1, generation, 0),
+		makeFencedSave(testUID, 1, makeSteps(50, 1, 1, 800)...))
+	discarded := makeRecord(7, 1, 900)
+	require.NoError(t, errors.Join(store.Flush(), store.ReclaimDisk()))
+	_, err := store.GetRecord(testUID, discarded.AgentStep)
+	require.NoError(t, err)
+	key := appendRecordKey(nil, prefixRecord, testUID, discarded.AgentStep)
+	require.True(t, store.verified.hasBucket(getBucketName(key), 1))
+	setEntry(t, store, pageEntry{key, appendValue(nil, key, encodeRecords(discarded))})
+	require.NoError(t, store.Flush())
+	_, err = store.GetRecord(testUID, discarded.AgentStep)
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
+}
+
+func TestRepair_RemovesTheMetadataOfADroppedRun(t *testing.T) {
 	intact, faulty := openRun(t, makeConfig(vfs.NewMem())), openRun(t, makeConfig(vfs.NewMem()))
-	require.NoError(t, faulty.Flush())
 	key := appendRunKey(nil, prefixRun, testUID)
 	value := readStoredValue(t, faulty, key)
 	for _, store := range []*Store{intact, faulty} {
@@ -127,28 +133,29 @@ func TestCompareContent_ReportsTheMetadataOfADroppedRun(t *testing.T) {
 		require.NoError(t, store.Flush())
 	}
 	require.NoError(t, faulty.database.Set(key, value, pebble.NoSync))
-	require.ErrorAs(t, compareStores(t, intact, faulty, false), new(statemachine.MismatchError))
-	require.ErrorAs(t, compareStores(t, faulty, intact, false), new(statemachine.MismatchError))
+	_, err := faulty.GetProgress(testUID)
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
+	requireRepair(t, faulty, intact)
+	require.Equal(t, readAllKeys(t, intact), readAllKeys(t, faulty))
 }
 
-func TestRepair_ServesNoDiscardedKeyOfItsSource(t *testing.T) {
+func TestRepair_CopiesNoDiscardedKeyOfItsSource(t *testing.T) {
 	intact, discarded := openRewound(t)
 	faulty, _ := openRewound(t)
 	damaged, _ := openRewound(t)
-	// The damaged key and the discarded one lie between the same two correct keys.
 	index := slices.IndexFunc(discarded, func(entry pageEntry) bool { return entry.key[0] == prefixMessage })
 	setEntry(t, faulty, discarded[index])
 	wrongValue := []byte(valueMagic + strings.Repeat("0", 9))
 	require.NoError(t, damaged.database.Set(discarded[index+1].key, wrongValue, pebble.NoSync))
-	require.Error(t, compareStores(t, damaged, intact, false))
-	require.ErrorIs(t, damaged.Repair(t.Context(), listPeers(faulty, intact)), statemachine.ErrWrongContent)
+	require.Error(t, verifyContent(damaged))
+	require.NoError(t, damaged.Repair(t.Context(), listPeers(faulty, intact)))
+	require.Equal(t, readAllKeys(t, intact), readAllKeys(t, damaged))
 }
 
 func TestReadMessages_VerifiesThatNoRewindHasDiscardedThem(t *testing.T) {
 	store, discarded := openRewound(t)
 	request := &pb.ReadMessagesRequest{
 		Run: &pb.ShardRun{RunUid: uint64(testUID)}, Cursors: []*pb.MailboxKey{{}, {Recipient: 1}}, LastStep: 4,
-		OmitsBodies: true, VerifiesMessages: true,
 	}
 	list, err := store.ReadMessages(request)
 	require.NoError(t, err)
@@ -156,7 +163,7 @@ func TestReadMessages_VerifiesThatNoRewindHasDiscardedThem(t *testing.T) {
 	index := slices.IndexFunc(discarded, func(entry pageEntry) bool { return entry.key[0] == prefixMessage })
 	setEntry(t, store, discarded[index])
 	_, err = store.ReadMessages(request)
-	require.ErrorIs(t, err, statemachine.ErrWrongContent)
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
 }
 
 func TestScan_ReturnsNoRecordThatARewindHasDeleted(t *testing.T) {
@@ -168,21 +175,5 @@ func TestScan_ReturnsNoRecordThatARewindHasDeleted(t *testing.T) {
 	index := slices.IndexFunc(discarded, func(entry pageEntry) bool { return slices.Equal(entry.key, key) })
 	setEntry(t, store, discarded[index])
 	actual, err := scanRecords(store, testUID, step.Step, step.Step)
-	require.True(knownbug.ExpectFailure(t), err != nil || slices.Equal(expected, actual), "the scan has changed")
-}
-
-func TestCompareContent_FindsNoDifferenceBetweenIntactStoresAtAnyIndexes(t *testing.T) {
-	random := rand.New(rand.NewPCG(48, 1))
-	log := drawLog(random)
-	require.True(t, slices.ContainsFunc(log, func(command *pb.Command) bool { return command.GetRewindRun() != nil }))
-	stores := []*Store{openStore(t, makeConfig(vfs.NewMem())), openStore(t, makeConfig(vfs.NewMem()))}
-	for turn := 0; int(stores[turn].GetAppliedIndex()) < len(log); turn = 1 - turn {
-		remaining := log[stores[turn].GetAppliedIndex():]
-		applyCommands(t, stores[turn], remaining[:min(len(remaining), 10+random.IntN(20))]...)
-		for index, store := range stores {
-			require.NoError(t, store.CompareContent(t.Context(), &statemachine.Comparison{
-				Peers: listPeers(stores[1-index]), BeforeRestore: func(int) error { return assert.AnError },
-			}))
-		}
-	}
+	require.True(t, err != nil || slices.Equal(expected, actual), "the scan has changed")
 }

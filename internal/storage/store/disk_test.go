@@ -15,7 +15,6 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
-	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 	"outstep/test/disktest"
 )
@@ -117,16 +116,19 @@ func flipBit(t *testing.T, fs vfs.FS, path string, offset int64) {
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
-func TestMissingRecordHaltsTheStoreAsInvalid(t *testing.T) {
+func TestMissingRecordFailsAScanAndIsNotSuppliedAsVerified(t *testing.T) {
 	for _, missing := range []world.AgentStep{{}, {Agent: 50, Step: 4}, {Agent: testAgentCount - 1, Step: 9}} {
 		store := openRun(t, makeConfig(vfs.NewMem()))
 		require.NoError(t, store.database.Delete(appendRecordKey(nil, prefixRecord, testUID, missing), pebble.NoSync))
 		_, err := scanRecords(store, testUID, 0, 9)
 		require.ErrorContains(t, err, "missing")
-		require.ErrorIs(t, tryCommands(store, nil), statemachine.ErrHalted)
-		require.ErrorIs(t, store.Repair(t.Context(), nil), statemachine.ErrInvalid)
-		_, err = store.ReadPage(&pb.PageRequest{Start: []byte{prefixRecord}, End: []byte{prefixSummary}})
-		require.ErrorIs(t, err, statemachine.ErrInvalid)
+		require.NoError(t, tryCommands(store, nil))
+		require.ErrorIs(t, store.Repair(t.Context(), nil), datadir.ErrCorrupt)
+		_, err = store.ReadPage(&pb.PageRequest{
+			Start: appendRecordKey(nil, prefixRecord, testUID, missing), End: []byte{prefixSummary},
+			RequiresDigests: true,
+		})
+		require.ErrorIs(t, err, datadir.ErrCorrupt)
 	}
 }
 

@@ -67,7 +67,12 @@ func (store *Store) reclaimDisk(database *pebble.DB) error {
 		return nil
 	})
 	for ; err == nil && len(queue) > 0 && store.getStopCause() == nil; queue = queue[1:] {
-		for _, keys := range listKeyRanges(decodeTrailingUID(queue[0])) {
+		uid := decodeTrailingUID(queue[0])
+		ranges := listKeyRanges(uid)
+		for _, prefix := range bucketDigestPrefixes {
+			ranges = append(ranges, makeRunRange(prefix, uid))
+		}
+		for _, keys := range ranges {
 			if err := store.compactRange(database, keys); err != nil {
 				return err
 			}

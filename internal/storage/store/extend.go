@@ -18,5 +18,6 @@ func (update *update) extendRun(replaced *run, lastStep world.Step) {
 	stored.Definition.LastStep = int32(lastStep)
 	run := newRun(update.store.config, stored, replaced.pending.lineage)
 	run.setClocks(*table)
+	run.pending.digests = replaced.pending.digests
 	update.runs[run.uid].run = run
 }

@@ -34,8 +34,8 @@ func (store *Store) blockOnError(err error) error {
 
 // handleError records corruption, and stops the store after any other error.
 func (store *Store) handleError(err error) error {
-	if wrongValue, isWrong := errors.AsType[valueChecksumError](err); isWrong {
-		_ = store.reportDamage(store.getValuesPath(wrongValue.key), wrongValue)
+	if wrong, isWrong := errors.AsType[contentError](err); isWrong {
+		_ = store.reportDamage(store.getValuesPath(wrong.key), wrong)
 	}
 	switch {
 	case err == nil, errors.Is(err, errRepairedDuringRead):
@@ -69,8 +69,14 @@ func (store *Store) installFailureHandlers(options *pebble.Options) *pebble.Opti
 	options.DisableConsistencyCheck = true // A missing or truncated table is repaired like any damaged one.
 	options.EventListener = &pebble.EventListener{
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { writeStalls.Inc() },
-		FlushEnd:        func(pebble.FlushInfo) { store.sublevelEstimate.Add(1) },
+		FlushEnd: func(info pebble.FlushInfo) {
+			store.sublevelEstimate.Add(1)
+			store.verified.removeWithin(info.Output)
+		},
 		CompactionEnd: func(info pebble.CompactionInfo) {
+			for _, level := range info.Input {
+				store.verified.removeWithin(level.Tables)
+			}
 			if info.Err == nil {
 				store.hasCompacted.Notify()
 			} else if isUnreadable(info.Err) {

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -33,15 +32,14 @@ func TestOpen_RemembersDamageForAsLongAsItExists(t *testing.T) {
 
 func TestOpen_RemembersWrongContentUntilAnOperatorDeletesTheMarker(t *testing.T) {
 	_, store := openReplicas(t)
-	key := appendRecordKey(nil, prefixRecord, 1, world.AgentStep{})
-	require.NoError(t, store.database.Delete(key, pebble.NoSync))
+	store.Halt(newSplitError(errChecksum))
 	_, err := store.GetRecord(1, world.AgentStep{})
 	require.ErrorIs(t, err, statemachine.ErrInvalid)
 	for range 2 {
 		require.NoError(t, store.Close())
 		store = openStore(t, store.config)
 		require.ErrorIs(t, store.GetDamage(), statemachine.ErrInvalid)
-		require.Regexp(t, "step 0 of agent 0 .* delete /records/INVALID", store.GetDamage())
+		require.Regexp(t, "may have dropped keys .* delete /records/INVALID", store.GetDamage())
 	}
 	require.NoError(t, errors.Join(store.Close(), store.config.FS.Remove("/records/INVALID")))
 	require.NoError(t, openStore(t, store.config).GetDamage())

@@ -27,14 +27,20 @@ const (
 	prefixCarried = 'j' // as prefixMessage, with period 0: pb.Message without its key
 	prefixLedger  = 'l' // + run UID: pb.Ledger
 	prefixMap     = 'm' // pb.ClusterMap
+	prefixDigest  = 'n' // + any key that is in no bucket of several: its digest
 	prefixRecord  = 'r' // + run UID, step, agent, and for a span its length in one byte: world.Record
 	prefixSummary = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
 	prefixMessage = 'u' // + run UID, first step of the period, recipient, step, sender, send index: the body
+
+	prefixRecordDigest  = 'v' // + run UID, step: the digest of the records and spans that begin at the step
+	prefixSummaryDigest = 'w' // + run UID, step: the digest of the summaries
+	prefixMessageDigest = 'x' // + run UID, first step of the period, recipient, step: the digest of the messages
 )
 
 const (
 	runKeyBytes    = 1 + 8
-	recordKeyBytes = runKeyBytes + 4 + 4
+	stepKeyBytes   = runKeyBytes + 4
+	recordKeyBytes = stepKeyBytes + 4
 )
 
 func appendRunKey(key []byte, prefix byte, uid world.RunUID) []byte {
@@ -73,10 +79,14 @@ func isStagedPrefix(prefix byte) bool { return prefix == prefixIDs || prefix == 
 
 // makeFinalLimit returns the key below which a run gets no further key with prefix once its lowest clock is minStep.
 func makeFinalLimit(prefix byte, uid world.RunUID, minStep world.Step) []byte {
-	if prefix == prefixMessage {
+	if prefix == prefixMessage || prefix == prefixMessageDigest {
 		minStep = getPeriodStart(minStep+1) - 1
 	}
 	return makeRangeAbove(prefix, uid, minStep).Start
+}
+
+func makeKeyRange(key []byte) pebble.KeyRange {
+	return pebble.KeyRange{Start: key, End: makeNextKey(key)}
 }
 
 func makePrefixRange(prefix byte) pebble.KeyRange {
@@ -97,6 +107,21 @@ func makeRangeAbove(prefix byte, uid world.RunUID, step world.Step) pebble.KeyRa
 	return pebble.KeyRange{Start: start, End: makeRunLimit(prefix, uid)}
 }
 
+// makeStepRange returns the range of the run's records, summaries or periods of messages that begin from first to last.
+func makeStepRange(prefix byte, uid world.RunUID, first, last world.Step) pebble.KeyRange {
+	return pebble.KeyRange{
+		Start: makeRangeAbove(prefix, uid, first-1).Start, End: makeRangeAbove(prefix, uid, last).Start,
+	}
+}
+
+// isLocalPrefix reports whether the keys with prefix differ between correct replicas. They have no digests.
+func isLocalPrefix(prefix byte) bool { return prefix == prefixHeader || prefix == prefixGarbage }
+
+// isRecordKey reports whether key has a run, a step and an agent.
+func isRecordKey(key []byte) bool {
+	return getBucketNameBytes(key[0]) > 0 && len(key) >= recordKeyBytes && decodeRecordKey(key).Step >= 0
+}
+
 func makeIDsKey(uid world.RunUID, first world.AgentIndex) []byte {
 	return binary.BigEndian.AppendUint32(appendRunKey(nil, prefixIDs, uid), uint32(first))
 }
@@ -115,6 +140,9 @@ func decodeRecordKey(key []byte) world.AgentStep {
 		Agent: world.AgentIndex(binary.BigEndian.Uint32(key[runKeyBytes+4:])),
 	}
 }
+
+// decodeStep returns the step or period in a key of at least stepKeyBytes.
+func decodeStep(key []byte) world.Step { return world.Step(binary.BigEndian.Uint32(key[runKeyBytes:])) }
 
 // appendSpanLength puts the length of a span into its key, so that clocks can be recovered without any value.
 func appendSpanLength(key []byte, length world.Step) []byte {
@@ -155,8 +183,7 @@ func hasKey(database *pebble.DB, key []byte) (exists bool, err error) {
 
 // readKey calls visit if key exists.
 func readKey(database *pebble.DB, key []byte, visit func(*pebble.Iterator) error) error {
-	keys := pebble.KeyRange{Start: key, End: makeNextKey(key)}
-	return useIterator(database, keys, func(iterator *pebble.Iterator) error {
+	return useIterator(database, makeKeyRange(key), func(iterator *pebble.Iterator) error {
 		if !iterator.First() {
 			return nil
 		}

@@ -2,12 +2,15 @@ package store
 
 import (
 	"archive/zip"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,13 +105,24 @@ func TestFormatMatchesGoldenFiles(t *testing.T) {
 	require.Equal(t, expected, dumpStoredKeys(t, openStore(t, extractGoldenStore(t, formatVersion))), "archived keys")
 }
 
+// openMigrated returns once the store has computed all digests.
+func openMigrated(t *testing.T, config Config) *Store {
+	store := openStore(t, config)
+	require.Eventually(t, func() bool { return store.hasDigestsBelow(finalCursor) }, time.Minute, time.Millisecond)
+	return store
+}
+
+// requireMigratedKeys allows only the new version and the migration in the header, and correct digests.
+func requireMigratedKeys(t *testing.T, expected string, store *Store) {
+	expected = regexp.MustCompile(`^a\[\] = \[08..(.*)\]`).ReplaceAllString(expected, "a[] = [0805${1}32030a01ff]")
+	require.Equal(t, expected, regexp.MustCompile(`(?m)^[nvwx]\[.*\n`).ReplaceAllString(dumpKeys(t, store), ""))
+	require.NoError(t, verifyContent(store))
+}
+
 func TestFormat1StoreOpensWholeAndContinues(t *testing.T) {
-	store := openStore(t, extractGoldenStore(t, 1))
-	expected := strings.NewReplacer(
-		"a[] = [0801", "a[] = [0805", // The format version.
-		"\ni[", "\ng[746f776e000000000000000007] = []\ni[", // The name index.
-	).Replace(readGoldenKeys(t, 1))
-	require.Equal(t, expected, dumpKeys(t, store))
+	store := openMigrated(t, extractGoldenStore(t, 1))
+	const nameIndex = "\ng[746f776e000000000000000007] = []"
+	requireMigratedKeys(t, strings.Replace(readGoldenKeys(t, 1), "\ni[", nameIndex+"\ni[", 1), store)
 
 	// The rest of the old log has no generation, may span terms, and may hold credentials.
 	put := makePut(testUID, "town", pb.RunState_RUN_STATE_RUNNING)
@@ -126,8 +140,8 @@ func TestFormat1StoreOpensWholeAndContinues(t *testing.T) {
 }
 
 func TestFormat2StoreOpensWholeAndContinues(t *testing.T) {
-	store := openStore(t, extractGoldenStore(t, 2))
-	require.Equal(t, readGoldenKeys(t, 2), dumpKeys(t, store))
+	store := openMigrated(t, extractGoldenStore(t, 2))
+	requireMigratedKeys(t, readGoldenKeys(t, 2), store)
 
 	// The rest of the old log has reopenings without a number.
 	reopen := makeOpen(testUID, 0xbb, &pb.Generation{Id: 0xbb}, 1)
@@ -137,19 +151,24 @@ func TestFormat2StoreOpensWholeAndContinues(t *testing.T) {
 }
 
 func TestFormat3StoreOpensWholeAndEqualsAReplicaWithChecksums(t *testing.T) {
-	store, peer := openStore(t, extractGoldenStore(t, 3)), openStore(t, extractGoldenStore(t, 4))
-	require.Equal(t, readGoldenKeys(t, 3), dumpKeys(t, store))
+	store, peer := openMigrated(t, extractGoldenStore(t, 3)), openMigrated(t, extractGoldenStore(t, 4))
+	requireMigratedKeys(t, readGoldenKeys(t, 3), store)
 	for _, replica := range []*Store{store, peer} {
 		applyCommands(t, replica, makeFencedSave(testUID, 0xbb, makeRecord(0, 301, 1)))
 		require.NoError(t, replica.Flush())
 	}
-	require.Zero(t, countMismatches(t, store, peer, 5000))
+	require.NoError(t, errors.Join(verifyContent(store), verifyContent(peer)))
 	require.Equal(t, dumpKeys(t, peer), dumpKeys(t, store))
 }
 
 // The power fails at each write of the migration in turn.
 func TestMigrationSurvivesPowerLoss(t *testing.T) {
-	expected, original := dumpKeys(t, openStore(t, extractGoldenStore(t, 1))), extractGoldenStore(t, 1)
+	requireMigrationSurvivesPowerLoss(t, 1)
+	requireMigrationSurvivesPowerLoss(t, 4)
+}
+
+func requireMigrationSurvivesPowerLoss(t *testing.T, version int) {
+	expected, original := dumpKeys(t, openMigrated(t, extractGoldenStore(t, version))), extractGoldenStore(t, version)
 	for failureIndex, hasFailed := int64(0), true; hasFailed; failureIndex++ {
 		config, disk := original, original.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 		var operationCount atomic.Int64
@@ -160,11 +179,11 @@ func TestMigrationSurvivesPowerLoss(t *testing.T) {
 			}
 			return nil
 		}))
-		require.NoError(t, openStore(t, config).Close())
+		require.NoError(t, openMigrated(t, config).Close())
 		hasFailed = len(crashed) > 0
 		if hasFailed {
 			config.FS = <-crashed
-			recovered := openStore(t, config)
+			recovered := openMigrated(t, config)
 			require.Equal(t, expected, dumpKeys(t, recovered), "power loss at write %d", failureIndex)
 			require.NoError(t, recovered.Close())
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -17,8 +18,9 @@ func openWithIncompletePeer(t *testing.T) (damaged, incomplete, intact *Store) {
 	_, incomplete = openReplicas(t)
 	key := appendRecordKey(nil, prefixRecord, 1, world.AgentStep{Agent: 1})
 	require.NoError(t, incomplete.database.Delete(key, pebble.NoSync))
-	files, err := intact.listLiveFiles(intact.database) // All three stores have the same file names.
-	require.NoError(t, err)
+	damaged = openStore(t, config)
+	files, err := damaged.listLiveFiles(damaged.database)
+	require.NoError(t, errors.Join(err, damaged.Close()))
 	for _, file := range files {
 		if strings.HasSuffix(file.path, tableSuffix) && file.ranges[0].Start[0] == prefixRecord {
 			_ = config.FS.Remove(file.path + datadir.CopySuffix)

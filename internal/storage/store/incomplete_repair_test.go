@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestRepair_RestoresARecordWithoutAChecksumThatOnlyTheSecondPeerHas(t *testing.T) {
@@ -17,5 +16,5 @@ func TestRepair_RestoresARecordWithoutAChecksumThatOnlyTheSecondPeerHas(t *testi
 	require.NoError(t, intact.database.Set(key, payload, pebble.NoSync))
 	require.NoError(t, damaged.Repair(t.Context(), listPeers(incomplete, intact)))
 	expected, actual := readAllKeys(t, intact), readAllKeys(t, damaged)
-	require.Zero(knownbug.ExpectFailure(t), (len(expected)-len(actual))/2, "missing keys")
+	require.Zero(t, (len(expected)-len(actual))/2, "missing keys")
 }

@@ -20,11 +20,14 @@ const noStep world.Step = -1
 
 // recordReader finds the records of one run. A record that it decodes is valid until its next call.
 type recordReader struct {
-	uid     world.RunUID
+	store   *Store
+	run     *run
 	records *cursor
 	// summaries, if not nil, is preferred to records.
 	summaries *cursor
 	record    world.Record
+	// verifiedNames has the buckets that have matched their digests during this read.
+	verifiedNames map[string]bool
 }
 
 // lookup searches for the record that covers target.
@@ -43,7 +46,7 @@ func newLookup(index int, key world.AgentStep) lookup {
 // useReader calls read with a reader of the keys below limit. An error that describes the request does not
 // reach handleError.
 func (store *Store) useReader(run *run, limit world.AgentStep, isSummary bool, read func(*recordReader) error) error {
-	reader := &recordReader{uid: run.uid}
+	reader := &recordReader{store: store, run: run}
 	var requestErr error
 	readWith := func(summaries *cursor) error {
 		reader.summaries = summaries
@@ -68,16 +71,32 @@ func (store *Store) useReader(run *run, limit world.AgentStep, isSummary bool, r
 // findEncoded returns the record that begins at key, or nil. After nil, reader.records is at the next stored key.
 func (reader *recordReader) findEncoded(key world.AgentStep) ([]byte, error) {
 	if reader.summaries != nil && reader.summaries.findStep(key) {
-		return readValue(reader.summaries.iterator)
+		return reader.readVerifiedValue(reader.summaries)
 	}
 	if reader.records.findStep(key) {
-		return readValue(reader.records.iterator)
+		return reader.readVerifiedValue(reader.records)
 	}
 	return nil, reader.records.iterator.Error()
 }
 
-func (reader *recordReader) newMissingError(agent world.AgentIndex, step world.Step) error {
-	return newContentError("step %d of agent %d in run %s is missing or unreadable", step, agent, reader.uid)
+// readVerifiedValue returns the payload at cursor. A checksum proves it correct, unless a rewind may have deleted the
+// key. In that case, and for a value without a checksum, the whole step must match its digest.
+func (reader *recordReader) readVerifiedValue(cursor *cursor) ([]byte, error) {
+	iterator := cursor.iterator
+	payload, err := readValue(iterator)
+	stored := iterator.LazyValue()
+	if err != nil || stored.Len() > len(payload) && !reader.run.mayHaveDiscardedKeys(cursor.current.Step) {
+		return payload, err
+	}
+	name := getBucketName(iterator.Key())
+	if reader.verifiedNames[string(name)] {
+		return payload, nil
+	}
+	if reader.verifiedNames == nil {
+		reader.verifiedNames = map[string]bool{}
+	}
+	reader.verifiedNames[string(name)] = true // An error ends the read.
+	return payload, reader.store.verifyReadKeys(iterator, reader.run.rewindGeneration, makeBucketRange(name))
 }
 
 // visitRecords passes the record of each lookup to visit, which returns a lower step to continue with, or noStep.
@@ -112,7 +131,7 @@ func (reader *recordReader) advanceLookup(lookup *lookup, visit func(int, *world
 	}
 	_, err = world.DecodeRecord(encoded, &reader.record)
 	if err != nil || reader.record.GetLastStep() < lookup.target {
-		return reader.newMissingError(lookup.key.Agent, lookup.target)
+		return newMissingRecordError(reader.run.uid, world.AgentStep{Agent: lookup.key.Agent, Step: lookup.target})
 	}
 	lookup.target, err = visit(int(lookup.index), &reader.record)
 	lookup.key.Step = lookup.target

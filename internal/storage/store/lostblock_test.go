@@ -36,8 +36,11 @@ func openWithLostBlock(t *testing.T, onCreate func(string, vfs.DiskWriteCategory
 	records[len(records)-1].ReusedFrom = []byte("origin")
 	applyCommands(t, store, makeCreate(1, 1, 0, 999), makeCreate(2, 2, 0, 9), makeCreate(3, 1, 0, 999),
 		makeSave(2, records...))
-	require.NoError(t, store.Close())
-	flipBit(t, config.FS, slices.Max(listFiles(t, config, tableSuffix)), 10)
+	require.NoError(t, store.Flush())
+	files, err := store.listLiveFiles(store.database)
+	require.NoError(t, errors.Join(err, store.Close()))
+	index := slices.IndexFunc(files, func(file *liveFile) bool { return file.ranges[0].Start[0] == prefixRecord })
+	flipBit(t, config.FS, files[index].path, 10)
 	config.FS = createHookFS{config.FS, onCreate}
 	store = openStore(t, config)
 	require.ErrorIs(t, verifyStore(store), datadir.ErrCorrupt)

@@ -22,7 +22,9 @@ import (
 const (
 	// messagePeriodSteps is part of the on-disk format.
 	messagePeriodSteps = 128
-	messageKeyBytes    = recordKeyBytes + 3*4
+	// mailboxStepBytes is the part of a key that ends with the step.
+	mailboxStepBytes = recordKeyBytes + 4
+	messageKeyBytes  = mailboxStepBytes + 2*4
 )
 
 func getPeriodStart(step world.Step) world.Step { return step - step%messagePeriodSteps }
@@ -135,19 +137,15 @@ func listMessageRangesAbove(database *pebble.DB, uid world.RunUID, keptStep worl
 
 // ReadMessages returns the shard's first pb.MessagePageSize messages that match request.
 func (store *Store) ReadMessages(request *pb.ReadMessagesRequest) (*pb.MessageList, error) {
-	reader := &messageReader{lastStep: world.Step(request.GetLastStep()), omitsBodies: request.GetOmitsBodies()}
+	reader := &messageReader{store: store, lastStep: world.Step(request.GetLastStep())}
 	err := store.useRun(world.RunUID(request.GetRun().GetRunUid()), func(run *run) error {
 		if err := store.callLocked(func() error { return run.checkMessageRequest(request) }); err != nil {
 			return err
 		}
 		reader.run, reader.messages = run, nil
-		err := store.readRun(run, reader.lastStep, func(database *pebble.DB) error {
+		return store.readRun(run, reader.lastStep, func(database *pebble.DB) error {
 			return reader.readMailboxes(database, request.GetCursors())
 		})
-		if err != nil || !request.GetVerifiesMessages() || run.rewindGeneration == 0 {
-			return err
-		}
-		return store.verifyMessages(run, reader.messages)
 	})
 	return &pb.MessageList{Messages: reader.messages}, err
 }
@@ -168,10 +166,10 @@ func (run *run) checkMessageRequest(request *pb.ReadMessagesRequest) error {
 }
 
 type messageReader struct {
-	run         *run
-	lastStep    world.Step
-	omitsBodies bool
-	messages    []*pb.Message
+	run      *run
+	lastStep world.Step
+	store    *Store
+	messages []*pb.Message
 }
 
 func (reader *messageReader) readMailboxes(database *pebble.DB, cursors []*pb.MailboxKey) error {
@@ -192,8 +190,37 @@ func (reader *messageReader) readMailboxes(database *pebble.DB, cursors []*pb.Ma
 	})
 }
 
-// readMailbox appends the messages to next.recipient from next on. No key with prefix is above highestStep.
+// readMailbox is appendMessages, and verifies each step that it has passed, since a missing message leaves no gap.
 func (reader *messageReader) readMailbox(
+	iterator *pebble.Iterator, prefix byte, first mailboxKey, highestStep world.Step,
+) error {
+	if len(reader.messages) == pb.MessagePageSize {
+		return nil
+	}
+	if err := reader.appendMessages(iterator, prefix, first, highestStep); err != nil {
+		return err
+	}
+	lastStep, uid := min(reader.lastStep, highestStep), reader.run.uid
+	if len(reader.messages) == pb.MessagePageSize {
+		lastStep = world.Step(reader.messages[pb.MessagePageSize-1].GetKey().GetStep())
+	}
+	var ranges []pebble.KeyRange
+	for step := first.Step; step <= lastStep; {
+		end := lastStep
+		if prefix == prefixMessage {
+			end = min(end, getPeriodStart(step)+messagePeriodSteps-1)
+		}
+		ranges = append(ranges, pebble.KeyRange{
+			Start: makeMailboxStart(prefix, uid, first.recipient, step),
+			End:   makePrefixEnd(makeMailboxStart(prefix, uid, first.recipient, end)[:mailboxStepBytes]),
+		})
+		step = end + 1
+	}
+	return reader.store.verifyReadKeys(iterator, reader.run.rewindGeneration, ranges...)
+}
+
+// appendMessages appends the messages to next.recipient from next on. No key with prefix is above highestStep.
+func (reader *messageReader) appendMessages(
 	iterator *pebble.Iterator, prefix byte, next mailboxKey, highestStep world.Step,
 ) error {
 	var buffer [messageKeyBytes]byte
@@ -226,9 +253,6 @@ func (reader *messageReader) appendMessage(iterator *pebble.Iterator, key mailbo
 		message.Body, err = readValue(iterator)
 		message.Body = bytes.Clone(message.Body)
 	}
-	if reader.omitsBodies { // Reading the value has verified its key.
-		message.Body = nil
-	}
 	message.Key = pb.NewMailboxKey(key.recipient, key.MessageKey)
 	reader.messages = append(reader.messages, message)
 	return err
@@ -251,6 +275,11 @@ func (store *Store) sendCarriedKeys(run *run, send func(*pb.FollowResponse) erro
 			return nil
 		}
 		err := store.readRun(run, noSteps, func(database *pebble.DB) error {
+			if len(keys.Start) == runKeyBytes { // The first chunk.
+				if err := store.verifyKeys(keys); err != nil {
+					return err
+				}
+			}
 			return useIterator(database, keys, readChunk)
 		})
 		if err != nil || len(chunk) == 0 {

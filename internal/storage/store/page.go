@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -29,25 +28,39 @@ func (store *Store) ReadPage(request *pb.PageRequest) (*pb.Page, error) {
 		}
 		return store.checkNoIngest(func() error {
 			return useIterator(database, pebble.KeyRange{}, func(iterator *pebble.Iterator) error {
-				return fillPage(page, iterator, request)
+				err := fillPage(page, iterator, request)
+				if err == nil && request.GetRequiresDigests() {
+					err = store.verifyPage(iterator, request.GetStart(), page)
+				}
+				return err
 			})
 		})
 	})
-	if isUnreadable(err) && len(page.GetKeys()) > 0 {
+	if isUnreadable(err) && len(page.GetKeys()) > 0 && !request.GetRequiresDigests() {
 		err = nil
 	}
-	if request.GetOmitsContent() {
-		page.Digest, page.Keys, page.Values, page.LegacyIndexes = computePageDigest(page), nil, nil, nil
+	if request.GetRequiresDigests() && !store.hasDigestsBelow(request.GetEnd()) {
+		err = errNoDigests
 	}
 	return page, cmp.Or(store.damage.getInvalidity(), err)
 }
 
-func computePageDigest(page *pb.Page) uint64 {
-	digest := xxhash.New()
+func (store *Store) verifyPage(snapshot *pebble.Iterator, start []byte, page *pb.Page) error {
+	keys := pebble.KeyRange{Start: start, End: page.GetEnd()}
+	return store.verifyReadKeys(snapshot, page.GetRun().GetRewindGeneration(), listBucketRanges(keys)...)
+}
+
+// cutAtWrongValue ends page before the first value whose checksum is wrong, and fails if none remains.
+func cutAtWrongValue(page *pb.Page) error {
 	for index, key := range page.GetKeys() {
-		hashEntry(digest, key, page.GetValues()[index])
+		if _, err := decodeValue(key, page.GetValues()[index]); err != nil && index == 0 {
+			return err
+		} else if err != nil { // The key may be the wrong part, and stand for one below it.
+			page.Keys, page.Values, page.End = page.Keys[:index], page.Values[:index], makeNextKey(page.Keys[index-1])
+			break
+		}
 	}
-	return digest.Sum64()
+	return nil
 }
 
 // fillPage uses one iterator, and so one snapshot. Tight bounds keep it from opening other, possibly damaged tables.
@@ -65,12 +78,9 @@ func fillPage(page *pb.Page, iterator *pebble.Iterator, request *pb.PageRequest)
 	iterator.SetBounds(request.GetStart(), request.GetEnd())
 	size := 0
 	for iterator.First(); iterator.Valid(); iterator.Next() {
-		value, err := readValue(iterator)
+		value, err := iterator.ValueAndErr()
 		if err != nil {
 			return err
-		}
-		if stored := iterator.LazyValue(); stored.Len() == len(value) {
-			page.LegacyIndexes = append(page.LegacyIndexes, int32(len(page.Keys)))
 		}
 		page.End = makeNextKey(iterator.Key())
 		page.Keys = append(page.Keys, page.End[:len(iterator.Key())])

@@ -34,6 +34,9 @@ func (store *Store) GetProgressUpTo(uid world.RunUID, keptStep world.Step) (prog
 			clocks = slices.Repeat([]world.Step{world.Step(progress.GetMinStep())}, run.getLocalAgentCount())
 		}
 		return store.readRun(run, allSteps, func(database *pebble.DB) error {
+			if err := store.verifyRewoundKeys(run, keptStep, progress); err != nil {
+				return err
+			}
 			return run.subtractStepsAbove(database, max(keptStep, run.firstStep), clocks, progress)
 		})
 	})

@@ -39,8 +39,8 @@ func (store *Store) ListAgentIDs(uid world.RunUID, send func(*pb.AgentIDs) error
 func (store *Store) visitAgentIDs(run *run, visit func(*pb.AgentIDs) error) error {
 	for first := 0; first < run.agentCount; {
 		chunk := new(pb.AgentIDs)
-		err := store.readRun(run, noSteps, func(database *pebble.DB) error {
-			return readMessage(database, makeIDsKey(run.uid, world.AgentIndex(first)), chunk)
+		err := store.readRun(run, noSteps, func(*pebble.DB) error {
+			return store.readVerifiedMessage(makeIDsKey(run.uid, world.AgentIndex(first)), chunk)
 		})
 		if err != nil {
 			return err

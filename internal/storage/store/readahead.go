@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,6 +33,8 @@ type chunkSender struct {
 	*scan
 	send          func([]byte) error
 	sentStepCount int64
+	// uncountedStep is the lowest step that verifyCounts has not checked.
+	uncountedStep world.Step
 }
 
 func (scan *scan) sendChunks(send func([]byte) error) error {
@@ -47,8 +50,9 @@ func (scan *scan) sendChunks(send func([]byte) error) error {
 	// A segment cannot tell a missing key from a step that an earlier segment's span covers.
 	return scan.store.readRun(scan.run, noSteps, func(*pebble.DB) error {
 		if count := scan.countSteps() - sender.sentStepCount; count != 0 {
-			return newContentError("%d of steps %d to %d in run %s are missing",
-				count, scan.FirstStep, scan.LastStep, scan.run.uid)
+			keys := makeStepRange(prefixRecord, scan.run.uid, scan.FirstStep.GetBlockStart(), scan.LastStep)
+			return cmp.Or(scan.store.verifyKeyCounts(keys), newContentError(keys.Start,
+				"%d of steps %d to %d in run %s are missing", count, scan.FirstStep, scan.LastStep, scan.run.uid))
 		}
 		return nil
 	})
@@ -111,9 +115,23 @@ func (sender *chunkSender) sendSegment(segment *segment) error {
 	if errors.Is(segment.err, errSegmentTooLarge) {
 		return sender.sendRange(segment.start, segment.end, (segment.end-segment.start)/2)
 	}
-	if segment.err != nil || len(segment.chunk) == 0 {
-		return segment.err
+	if err := cmp.Or(segment.err, sender.verifyCounts(segment)); err != nil || len(segment.chunk) == 0 {
+		return err
 	}
 	sender.sentStepCount += segment.stepCount
 	return sender.send(segment.chunk)
+}
+
+// verifyCounts checks that no key of a segment is missing, if the scan skips the steps that it finds no key for. The
+// consumer would otherwise resume on another replica after the gap. A consumer of summaries resumes from its clocks.
+func (sender *chunkSender) verifyCounts(segment *segment) error {
+	first := max(sender.uncountedStep, sender.getKey(segment.start).Step)
+	last := sender.getKey(segment.end - 1).Step
+	if !sender.AsStored || sender.isSummary || sender.agents != nil || first > last {
+		return nil
+	}
+	sender.uncountedStep = last + 1
+	return sender.store.readRun(sender.run, noSteps, func(*pebble.DB) error {
+		return sender.store.verifyKeyCounts(makeStepRange(prefixRecord, sender.run.uid, first, last))
+	})
 }

@@ -13,6 +13,7 @@ func (store *Store) buildHeader(appliedIndex, appliedTerm uint64) *pb.StoreHeade
 	return &pb.StoreHeader{
 		FormatVersion: formatVersion, AppliedIndex: appliedIndex, AppliedTerm: appliedTerm,
 		Shard: int32(store.config.Shard), ShardCount: int32(store.config.ShardCount),
+		DigestMigration: store.migration.state.Load(),
 	}
 }
 
@@ -27,10 +28,10 @@ func (store *Store) checkHeader(header *pb.StoreHeader) error {
 	return nil
 }
 
-// recoverState checks the header, and leaves the store in the current format. Format 3 only adds reopenings to
-// lineages, and format 4 checksums to new values, so a store of format 2 or 3 needs no migration. Its next batch writes
-// the new version.
+// recoverState checks the header, and leaves the store in the current format, which its next batch records. Format 3
+// only adds reopenings to lineages, and format 4 checksums to new values. The digests of format 5 are computed later.
 func (store *Store) recoverState() error {
+	store.migration.state.Store(nil) // An earlier attempt to open the store may have set it.
 	header := store.buildHeader(0, 0)
 	if err := readMessage(store.database, []byte{prefixHeader}, header); err != nil {
 		return err
@@ -41,6 +42,8 @@ func (store *Store) recoverState() error {
 	store.appliedIndex.Store(header.GetAppliedIndex())
 	store.durableIndex.Store(header.GetAppliedIndex())
 	store.appliedTerm = header.GetAppliedTerm()
+	store.migration.state.Store(getDigestMigration(header))
+	store.migration.existedAtOpen = store.migration.state.Load() != nil
 	if header.GetFormatVersion() == 1 {
 		return store.migrateFormat1()
 	}

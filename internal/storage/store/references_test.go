@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 	"outstep/internal/world/delta"
@@ -156,7 +157,7 @@ func TestBatchesStayBoundedWhenSmallRecordsResolveToLargeOnes(t *testing.T) {
 	require.Equal(t, 50*agentCount, recordCount)
 }
 
-func TestAMissingSpanMakesTheStoreInvalid(t *testing.T) {
+func TestAMissingSpanFailsAScanAndIsRecorded(t *testing.T) {
 	for _, asStored := range []bool{false, true} {
 		store, lost := openStore(t, makeConfig(vfs.NewMem())), makeSpan(0, 0, 4, 6)
 		applyCommands(t, store, makeCreate(testUID, 1, 0, 9),
@@ -165,7 +166,8 @@ func TestAMissingSpanMakesTheStoreInvalid(t *testing.T) {
 		require.NoError(t, store.Flush())
 		require.NoError(t, store.database.Delete(key, pebble.NoSync))
 		_, err := scanRequest(store, testUID, ScanRequest{LastStep: 9, AsStored: asStored})
-		require.ErrorContains(t, err, "missing")
-		require.ErrorIs(t, store.GetDamage(), statemachine.ErrInvalid)
+		require.ErrorContains(t, err, "step 4 of")
+		require.ErrorIs(t, store.GetDamage(), datadir.ErrCorrupt)
+		require.NotErrorIs(t, store.GetDamage(), statemachine.ErrHalted)
 	}
 }

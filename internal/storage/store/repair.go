@@ -121,12 +121,13 @@ func (s *salvager) repairLocally(path string) (isRepaired bool, err error) {
 // replaceFiles continues after a file that no replica can supply. Tables come first, because they have the keys of the
 // values in blob files.
 func (s *salvager) replaceFiles(files []*liveFile) error {
-	var tableRanges []pebble.KeyRange
+	var tableRanges, replacedRanges []pebble.KeyRange
 	var tableSteps, blobSteps []func() error
 	for _, file := range files {
 		if err := s.store.keepFile(file.path); err != nil {
 			return err
 		}
+		replacedRanges = append(replacedRanges, file.ranges...)
 		if file.blobID == 0 {
 			tableRanges = append(tableRanges, file.ranges...)
 		} else {
@@ -134,13 +135,7 @@ func (s *salvager) replaceFiles(files []*liveFile) error {
 		}
 	}
 	for _, keys := range mergeRanges(tableRanges) {
-		tableSteps = append(tableSteps, func() error {
-			err := s.replaceRange(keys)
-			if err == nil {
-				err = s.completeRange(keys)
-			}
-			return err
-		})
+		tableSteps = append(tableSteps, func() error { return s.replaceRange(keys) })
 	}
 	var firstErr error
 	for _, step := range slices.Concat(tableSteps, blobSteps) {
@@ -149,6 +144,9 @@ func (s *salvager) replaceFiles(files []*liveFile) error {
 			return err
 		}
 		firstErr = cmp.Or(firstErr, err)
+	}
+	if firstErr == nil { // A peer may have lacked a key, or had a wrong one. The next round repairs those buckets.
+		s.findMismatches(replacedRanges)
 	}
 	return firstErr
 }
@@ -230,6 +228,7 @@ func (s *salvager) exciseRange(keys pebble.KeyRange, stagedPaths []string) error
 	defer store.splitPaths.Store(nil)
 	store.ingestSequence.Add(1)
 	defer store.ingestSequence.Add(1)
+	defer store.resetDigestCaches()
 	if len(stagedPaths) == 0 {
 		err = s.database.Excise(context.Background(), keys)
 	} else {
@@ -277,7 +276,7 @@ func (stager *tableStager) addKey(key, value []byte) error {
 		stager.writer = sstable.NewWriter(
 			objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, store.database.TableFormat()))
 	}
-	err := stager.writer.Set(key, appendValue(nil, key, value))
+	err := stager.writer.Set(key, value)
 	if err != nil || stager.writer.Raw().EstimatedSize() < stagedTableBytes {
 		return err
 	}

@@ -70,7 +70,7 @@ func drawLog(random *rand.Rand) (log []*pb.Command) {
 }
 
 // readAllKeys returns every key that replicas share, with its value.
-func readAllKeys(t *testing.T, store *Store) (content []string) {
+func readAllKeys(t testingT, store *Store) (content []string) {
 	require.NoError(t, store.Flush())
 	require.NoError(t, iterateRange(store.database, pebble.KeyRange{}, func(iterator *pebble.Iterator) error {
 		value, err := readValue(iterator)
@@ -220,7 +220,7 @@ func TestRepair_RestoresEveryReplicaAfterBitFlips(t *testing.T) {
 			for _, store := range stores {
 				require.NoError(t, store.Close())
 				store = openStore(t, store.config)
-				require.NoError(t, errors.Join(verifyStore(store), store.GetDamage()))
+				require.NoError(t, errors.Join(verifyStore(store), verifyContent(store), store.GetDamage()))
 				require.True(t, slices.Equal(expected, readAllKeys(t, store)))
 			}
 		})
@@ -278,7 +278,7 @@ func compactAll(store *Store) error {
 
 func requireRepair(t *testing.T, store, peer *Store) {
 	require.NoError(t, store.Repair(t.Context(), listPeers(peer)))
-	require.NoError(t, errors.Join(verifyStore(store), store.GetDamage()))
+	require.NoError(t, errors.Join(verifyStore(store), verifyContent(store), store.GetDamage()))
 	require.True(t, slices.Equal(readAllKeys(t, peer), readAllKeys(t, store)))
 }
 

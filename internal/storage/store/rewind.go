@@ -25,6 +25,10 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		keptStep := max(world.Step(generation.GetMinStep()), abandoned.firstStep)
 		stored := abandoned.buildStoredRun()
 		stored.OpenTerm, stored.RewindGeneration = 0, generation.GetId()
+		stored.DiscardedSteps = abandoned.extendDiscardedSteps(keptStep, table.highest)
+		if err := update.store.verifyRewoundKeys(abandoned, keptStep, stored.GetProgress()); err != nil {
+			return err
+		}
 		if err := update.cutSpans(abandoned, keptStep, stored.GetProgress()); err != nil {
 			return err
 		}
@@ -36,6 +40,7 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 
 		run := newRun(update.store.config, stored, appendGeneration(abandoned.pending.lineage, generation))
 		run.setClocks(*table)
+		run.pending.digests.changes = abandoned.pending.digests.changes // those of cutSpans
 		update.runs[run.uid].run = run
 
 		messageRanges, err := listMessageRangesAbove(update.store.database, run.uid, keptStep)
@@ -45,6 +50,32 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		return update.deleteRanges(run.uid, append(messageRanges,
 			makeRangeAbove(prefixRecord, run.uid, keptStep), makeRangeAbove(prefixSummary, run.uid, keptStep))...)
 	})
+}
+
+// extendDiscardedSteps returns pb.StoredRun.DiscardedSteps after a rewind from highestStep to keptStep.
+func (run *run) extendDiscardedSteps(keptStep, highestStep world.Step) *pb.StepRange {
+	added := &pb.StepRange{First: int32(keptStep.GetBlockStart()), Last: int32(highestStep)} // A span may be cut.
+	switch previous := run.discardedSteps; {
+	case previous != nil:
+		return &pb.StepRange{First: min(previous.First, added.First), Last: max(previous.Last, added.Last)}
+	case run.rewindGeneration != 0:
+		return nil
+	}
+	return added
+}
+
+// mayHaveDiscardedKeys reports whether a lost tombstone would leave a key of step, whose checksum would be valid.
+func (run *run) mayHaveDiscardedKeys(step world.Step) bool {
+	steps := run.discardedSteps
+	return run.rewindGeneration != 0 && (steps == nil || steps.First <= int32(step) && int32(step) <= steps.Last)
+}
+
+// verifyRewoundKeys checks the keys from which a rewind to keptStep computes its spans and its progress.
+func (store *Store) verifyRewoundKeys(run *run, keptStep world.Step, progress *pb.Progress) error {
+	if progress.GetIdleSteps()+progress.GetReusedSteps()+progress.GetSkippedSteps() == 0 {
+		return nil
+	}
+	return store.verifyKeyCounts(run.makeCoveringRange(keptStep+1, progress))
 }
 
 func decodeCurrentRecord(iterator *pebble.Iterator, record *world.Record) error {
@@ -71,9 +102,13 @@ func (update *update) cutSpans(run *run, keptStep world.Step, progress *pb.Progr
 		if err := decodeCurrentRecord(iterator, &span); err != nil {
 			return err
 		}
+		changes, bucket := run.pending.digests.changes, bucketID{run.uid, first, recordBucket}
+		replaced, err := readValue(iterator)
+		changes[bucket] = changes[bucket].subtract(hashEntry(iterator.Key(), replaced))
 		span.ClipSpan(first, keptStep)
+		encoded := world.AppendRecord(nil, &span)
+		changes.addRecord(run.uid, &span, encoded, nil)
 		key := appendSpanLength(appendRecordKey(nil, prefixRecord, run.uid, span.AgentStep), span.IdleStepCount)
-		return errors.Join(update.batch.Delete(iterator.Key(), nil),
-			writeValue(update.batch, key, world.AppendRecord(nil, &span)))
+		return errors.Join(err, update.batch.Delete(iterator.Key(), nil), writeValue(update.batch, key, encoded))
 	})
 }

@@ -95,7 +95,7 @@ func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (
 	unreadKeys := map[string]bool{}
 	addKey := func(key, value []byte) error {
 		delete(unreadKeys, string(key))
-		return writeValue(batch, key, value)
+		return batch.Set(key, value, nil)
 	}
 	// unread covers the batch's values from the first one that the store cannot read.
 	var unread pebble.KeyRange
@@ -116,7 +116,7 @@ func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (
 			if isInFile && unread.Start == nil {
 				content, _, err := value.Value(nil)
 				if err == nil {
-					content, err = decodeValue(key, content)
+					_, err = decodeValue(key, content)
 				}
 				if err != nil {
 					unread.Start = slices.Clone(key)
@@ -163,7 +163,7 @@ func (s *salvager) visitReadableKeys(
 	})
 	isReadable := func(index int) bool {
 		request := s.makePageRequest(section)
-		request.Start, request.AllowsStale = []byte(sorted[index]), true
+		request.Start = []byte(sorted[index])
 		for _, read := range s.sources {
 			if keys[sorted[index]] && s.ctx.Err() == nil {
 				err = errors.Join(err, visitPageKeys(read, request, section.run, keys, visit))
@@ -193,7 +193,8 @@ func visitPageKeys(
 	visit func(key, value []byte) error,
 ) (err error) {
 	page, readErr := read(request)
-	if readErr == nil && page.GetRun() != nil && page.GetRun().GetRewindGeneration() == run.rewindGeneration {
+	if readErr == nil && cutAtWrongValue(page) == nil && page.GetRun() != nil &&
+		page.GetRun().GetRewindGeneration() == run.rewindGeneration {
 		for index, key := range page.GetKeys() {
 			if keys[string(key)] {
 				err = errors.Join(err, visit(key, page.GetValues()[index]))

@@ -26,6 +26,7 @@ type run struct {
 	// rewindGeneration identifies the rewind that began this history, or is 0.
 	rewindGeneration uint64
 	rewoundSteps     int64
+	discardedSteps   *pb.StepRange
 	// lifetime ends, with ErrRunNotFound, ErrRewound or ErrExtended as its cause, before any record
 	// is deleted. A read is valid only if lifetime has not ended after it.
 	lifetime   context.Context
@@ -37,6 +38,7 @@ type run struct {
 	pending struct {
 		fence
 		table        clockTable
+		digests      openDigests
 		savedSteps   int64
 		idleSteps    int64
 		reusedSteps  int64
@@ -73,6 +75,8 @@ func newRun(config Config, stored *pb.StoredRun, lineage *pb.Lineage) *run {
 		fenceChanged: make(chan struct{}),
 		waiters:      map[world.AgentStep]*waiter{}, subscriptions: map[*subscription]struct{}{},
 	}
+	run.discardedSteps = stored.GetDiscardedSteps()
+	run.pending.digests = newOpenDigests(world.Step(progress.GetMaxStep()))
 	run.lifetime, run.invalidate = context.WithCancelCause(context.Background())
 	run.pending.fence = fence{lineage: lineage, openTerm: stored.GetOpenTerm()}
 	run.pending.savedSteps, run.pending.usage = progress.GetSavedSteps(), map[string]float64{}
@@ -118,6 +122,7 @@ func (run *run) buildStoredRun() *pb.StoredRun {
 	pending := &run.pending
 	return &pb.StoredRun{
 		Definition: run.definition, OpenTerm: pending.openTerm, RewindGeneration: run.rewindGeneration,
+		DiscardedSteps: run.discardedSteps,
 		Progress: &pb.Progress{
 			MinStep: int32(pending.table.lowest), MaxStep: int32(pending.table.highest), IdleSteps: pending.idleSteps,
 			SavedSteps: pending.savedSteps, RewoundSteps: run.rewoundSteps, Usage: maps.Clone(pending.usage),

@@ -69,7 +69,7 @@ func (store *Store) pinRun(uid world.RunUID) (*runEntry, *run, error) {
 	store.mutex.Unlock()
 
 	err := entry.runLoad.ensureLoaded(func() error {
-		return store.useDatabase(func(database *pebble.DB) error { return store.loadEntry(database, entry) })
+		return store.useDatabase(func(*pebble.DB) error { return store.loadEntry(entry) })
 	})
 	if err != nil {
 		return entry, nil, err
@@ -79,11 +79,11 @@ func (store *Store) pinRun(uid world.RunUID) (*runEntry, *run, error) {
 	return entry, entry.run, store.getStopCause()
 }
 
-func (store *Store) loadEntry(database *pebble.DB, entry *runEntry) error {
+func (store *Store) loadEntry(entry *runEntry) error {
 	stored, lineage := new(pb.StoredRun), new(pb.Lineage)
 	err := errors.Join(store.commitSteps(entry.uid, allSteps),
-		readMessage(database, appendRunKey(nil, prefixRun, entry.uid), stored),
-		readMessage(database, appendRunKey(nil, prefixLineage, entry.uid), lineage))
+		store.readVerifiedMessage(appendRunKey(nil, prefixRun, entry.uid), stored),
+		store.readVerifiedMessage(appendRunKey(nil, prefixLineage, entry.uid), lineage))
 	if err == nil && stored.GetDefinition() != nil {
 		store.mutex.Lock()
 		defer store.mutex.Unlock()
@@ -148,8 +148,8 @@ func (store *Store) inspectRun(uid world.RunUID, inspect func(*run) error) error
 func (store *Store) loadClocks(run *run) error {
 	err := run.clocksLoad.ensureLoaded(func() error {
 		var table clockTable
-		err := store.readRun(run, allSteps, func(database *pebble.DB) (err error) {
-			table, err = run.readClocks(database)
+		err := store.readRun(run, allSteps, func(*pebble.DB) (err error) {
+			table, err = store.readVerifiedClocks(run)
 			return err
 		})
 		if err == nil {
@@ -160,6 +160,15 @@ func (store *Store) loadClocks(run *run) error {
 		return err
 	})
 	return cmp.Or(err, store.getStopCause(), context.Cause(run.lifetime))
+}
+
+// readVerifiedClocks fails if a key is missing or discarded, since Apply would accept other records than its peers.
+func (store *Store) readVerifiedClocks(run *run) (clockTable, error) {
+	progress := run.published.progress
+	if err := store.verifyKeyCounts(run.makeCoveringRange(world.Step(progress.GetMinStep())+1, progress)); err != nil {
+		return clockTable{}, err
+	}
+	return run.readClocks(store.database)
 }
 
 // readClocks reads the keys of the steps above the lowest clock, and none of their values.
@@ -175,7 +184,7 @@ func (run *run) readClocks(database *pebble.DB) (clockTable, error) {
 			table.advanceClock(run.getLocalIndex(step.Agent), max(step.Step, lowest+1), last) {
 			return nil
 		}
-		return newContentError("step %d of agent %d in run %s has no predecessor", step.Step, step.Agent, run.uid)
+		return newMissingRecordError(run.uid, world.AgentStep{Agent: step.Agent, Step: max(step.Step-1, 0)})
 	})
 	return table, err
 }

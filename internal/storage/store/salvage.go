@@ -28,15 +28,13 @@ type salvager struct {
 	database *pebble.DB
 	// sources begins with the store itself.
 	sources []statemachine.PageReader
-	// comparisonErrors has the failure of each peer in completeRange, or nil.
-	comparisonErrors []error
+	// requiresDigests is as in pb.PageRequest.
+	requiresDigests bool
 }
 
 func (store *Store) newSalvager(ctx context.Context, peers []statemachine.PageReader) *salvager {
 	sources := slices.Concat([]statemachine.PageReader{store.ReadPage}, peers)
-	return &salvager{
-		ctx: ctx, store: store, database: store.database, sources: sources, comparisonErrors: make([]error, len(peers)),
-	}
+	return &salvager{ctx: ctx, store: store, database: store.database, sources: sources}
 }
 
 // section is a range of keys that belong either to one run and prefix, or to no run.
@@ -49,7 +47,7 @@ type section struct {
 // listSections returns the parts of keys that can hold a key, in order.
 func (s *salvager) listSections(keys pebble.KeyRange) (sections []section, err error) {
 	addSection := func(start, end []byte, run *run) {
-		start, end = slices.MaxFunc([][]byte{start, keys.Start}, bytes.Compare), getLowerKey(end, keys.End)
+		start, end = getHigherKey(start, keys.Start), getLowerKey(end, keys.End)
 		if bytes.Compare(start, end) < 0 {
 			sections = append(sections, section{pebble.KeyRange{Start: start, End: end}, run})
 		}
@@ -57,10 +55,11 @@ func (s *salvager) listSections(keys pebble.KeyRange) (sections []section, err e
 	for _, metadata := range listMetadataRanges() {
 		addSection(metadata.Start, metadata.End, nil)
 	}
-	if bytes.Compare(keys.End, []byte{prefixIDs}) <= 0 {
+	if len(sections) == 1 && bytes.Equal(sections[0].Start, keys.Start) && bytes.Equal(sections[0].End, keys.End) {
 		return sections, nil
 	}
-	err = iterateRange(s.database, makePrefixRange(prefixRun), func(iterator *pebble.Iterator) error {
+	// The keys of a run that is missing here would be dropped.
+	err = s.store.iterateVerifiedRange(makePrefixRange(prefixRun), func(iterator *pebble.Iterator) error {
 		stored := new(pb.StoredRun)
 		if err := decodeMessage(iterator, stored); err != nil {
 			return err
@@ -69,8 +68,12 @@ func (s *salvager) listSections(keys pebble.KeyRange) (sections []section, err e
 		for _, prefix := range []byte{prefixIDs, prefixCarried} {
 			addSection(appendRunKey(nil, prefix, run.uid), makeRunLimit(prefix, run.uid), run)
 		}
-		for _, prefix := range []byte{prefixRecord, prefixSummary, prefixMessage} {
-			addSection(appendRunKey(nil, prefix, run.uid), makeRangeAbove(prefix, run.uid, maxStep).Start, run)
+		for _, prefix := range bucketPrefixes {
+			keys := makeStepRange(prefix, run.uid, 0, maxStep)
+			keys.Start = keys.Start[:runKeyBytes]
+			digests := makeDigestRange(keys)
+			addSection(keys.Start, keys.End, run)
+			addSection(digests.Start, digests.End, run)
 		}
 		return nil
 	})
@@ -78,9 +81,11 @@ func (s *salvager) listSections(keys pebble.KeyRange) (sections []section, err e
 	return sections, err
 }
 
+func getHigherKey(a, b []byte) []byte { return slices.MaxFunc([][]byte{a, b}, bytes.Compare) }
+
 func getLowerKey(a, b []byte) []byte { return slices.MinFunc([][]byte{a, b}, bytes.Compare) }
 
-// visitRange passes each of the store's keys in a range to visit, in order.
+// visitRange passes each of the store's keys in a range to visit, in order, with its value as stored.
 func (s *salvager) visitRange(keys pebble.KeyRange, visit func(key, value []byte) error) error {
 	sections, err := s.listSections(keys)
 	if err != nil {
@@ -109,6 +114,7 @@ func (s *salvager) visitRange(keys pebble.KeyRange, visit func(key, value []byte
 
 func (s *salvager) makePageRequest(section section) *pb.PageRequest {
 	request := &pb.PageRequest{Shard: int32(s.store.config.Shard), Start: section.Start, End: section.End}
+	request.RequiresDigests = s.requiresDigests
 	if section.run != nil {
 		request.RunUid = uint64(section.run.uid)
 	}
@@ -123,6 +129,9 @@ func (s *salvager) readPage(section section) (*pb.Page, error) {
 			break
 		}
 		page, err := read(request)
+		if err == nil {
+			err = cutAtWrongValue(page)
+		}
 		if err == nil {
 			page.End = findCompleteEnd(section, s.store.GetAppliedIndex(), page)
 			if bytes.Compare(page.GetEnd(), section.Start) > 0 {
@@ -151,19 +160,21 @@ type lostSectionError struct {
 
 func (err lostSectionError) Error() string {
 	return fmt.Sprintf("the store %v, and no reachable replica can supply %s: %q",
-		datadir.ErrCorrupt, err.section.describeStart(), err.causes)
+		datadir.ErrCorrupt, describeKey(err.section.Start), err.causes)
 }
 
 func (lostSectionError) Unwrap() error { return datadir.ErrCorrupt }
 
-func (section section) describeStart() string {
+// describeKey names the content at key for an operator.
+func describeKey(key []byte) string {
+	key = makeContentKey(key)
 	switch {
-	case section.run == nil:
+	case len(key) < runKeyBytes || getBucketNameBytes(key[0]) == 0 && !isStagedPrefix(key[0]):
 		return "its metadata"
-	case len(section.Start) < recordKeyBytes:
-		return fmt.Sprint("the start of the run with UID ", section.run.uid)
+	case len(key) < stepKeyBytes || isStagedPrefix(key[0]):
+		return fmt.Sprint("the start of the run with UID ", decodeTrailingUID(key[:runKeyBytes]))
 	}
-	return fmt.Sprintf("step %d of the run with UID %s", decodeRecordKey(section.Start).Step, section.run.uid)
+	return fmt.Sprintf("step %d of the run with UID %s", decodeStep(key), decodeTrailingUID(key[:runKeyBytes]))
 }
 
 // findCompleteEnd returns the key below which page lacks none of the keys of a replica that has section.run at
@@ -175,6 +186,10 @@ func findCompleteEnd(section section, appliedIndex uint64, page *pb.Page) []byte
 		return page.GetEnd()
 	case run == nil || page.GetRun() == nil || page.GetRun().GetRewindGeneration() != run.rewindGeneration:
 		return nil
+	case isDigestPrefix(prefix) && !hasEqualRecords(run, page): // A digest changes until its step is finished.
+		minStep := min(run.published.progress.GetMinStep(), page.GetRun().GetProgress().GetMinStep())
+		limit := makeFinalLimit(prefix, run.uid, world.Step(minStep))
+		return getLowerKey(page.GetEnd(), limit[:stepKeyBytes])
 	case page.GetAppliedIndex() > appliedIndex, prefix != prefixCarried && hasEqualRecords(run, page),
 		isStagedPrefix(prefix) && page.GetRun().GetOpenTerm() != 0: // Nothing is staged once a run has been opened.
 		return page.GetEnd()
@@ -198,7 +213,8 @@ func (s *salvager) isOwnKey(section section, page *pb.Page, key []byte) (bool, e
 	if bytes.Compare(key, page.GetEnd()) >= 0 {
 		return false, nil
 	}
-	if page.GetAppliedIndex() <= s.store.GetAppliedIndex() || isStagedPrefix(key[0]) || hasEqualRecords(run, page) {
+	if page.GetAppliedIndex() <= s.store.GetAppliedIndex() || isStagedPrefix(key[0]) ||
+		isDigestPrefix(key[0]) || hasEqualRecords(run, page) {
 		return true, nil
 	}
 	step := decodeRecordKey(key)
@@ -223,7 +239,7 @@ func (s *salvager) loadClocks(run *run) error {
 	if run.published.clocks != nil {
 		return nil
 	}
-	table, err := run.readClocks(s.database)
+	table, err := s.store.readVerifiedClocks(run)
 	if err == nil {
 		run.setClocks(table)
 	}

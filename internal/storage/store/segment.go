@@ -79,6 +79,17 @@ func (segment *segment) fillChunk(reader *recordReader) error {
 		case !isSparse:
 			resolution.addIdleStep(key)
 		case len(segment.knownClocks) > 0: // A jump to the next key could pass the first step of another agent.
+		case segment.agents != nil: // Counting all keys of the step would cost more than finding the span.
+			lookups := []lookup{newLookup(0, key)}
+			err := reader.visitRecords(lookups, func(_ int, span *world.Record) (world.Step, error) {
+				if coveredSteps != nil {
+					coveredSteps[ordinal%segment.agentCount] = span.GetLastStep()
+				}
+				return noStep, nil
+			})
+			if err != nil {
+				return err
+			}
 		case reader.records.iterator.Valid():
 			ordinal = segment.getOrdinal(reader.records.current) - 1
 		default:

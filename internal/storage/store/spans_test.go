@@ -210,12 +210,12 @@ func (test *historyTest) compareReads(t *rapid.T) {
 	applyCommands(t, test.store, test.log[test.store.GetAppliedIndex():]...)
 	progress, err := test.store.GetProgress(testUID)
 	require.NoError(t, err)
-	progress.Usage, progress.Lineage, progress.Generation = nil, nil, 0
+	progress.Usage, progress.Lineage, progress.Generation, progress.RewindGeneration = nil, nil, 0, 0
 	requireEqualMessages(t, test.buildProgress(test.last), progress)
 	keptStep := test.drawStep(test.first, world.Step(progress.GetMaxStep())+1)
 	kept, err := test.store.GetProgressUpTo(testUID, keptStep)
 	require.NoError(t, err)
-	kept.Usage, kept.Generation = nil, 0
+	kept.Usage, kept.Generation, kept.RewindGeneration = nil, 0, 0
 	requireEqualMessages(t, test.buildProgress(keptStep), kept)
 	lowest := world.Step(progress.GetMinStep())
 	for range 4 {

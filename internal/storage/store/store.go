@@ -96,6 +96,9 @@ type Store struct {
 	// each of its markers. manifestCopyMutex guards it.
 	manifestContents map[string][]byte
 
+	migration digestMigration
+	verified  verifiedBuckets
+
 	damage            damageSet
 	invalidMarkerOnce sync.Once
 	invalidMarkerErr  error
@@ -139,6 +142,7 @@ func Open(config Config) (*Store, error) {
 		hasGarbage: contexts.NewSignal(), hasCompacted: contexts.NewSignal(),
 		buffer: writeBuffer{runs: map[world.RunUID]*pb.StoredRun{}}, bufferedSteps: map[world.RunUID]world.Step{},
 	}
+	store.writes.digests, store.buffer.writes.digests = digestTable{}, digestTable{}
 	store.storageLifetime, store.stop = context.WithCancelCause(context.Background())
 	store.lifetime, store.halt = context.WithCancelCause(store.storageLifetime)
 	store.sublevelEstimate.Store(maxSublevelCount) // The first Apply measures it.
@@ -159,6 +163,9 @@ func Open(config Config) (*Store, error) {
 	store.updateTableCopies()
 	store.hasGarbage.Notify()
 	go store.runMaintenance()
+	if store.migration.existedAtOpen {
+		go store.runDigestMigration()
+	}
 	return store, nil
 }
 

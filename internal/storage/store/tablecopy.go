@@ -100,7 +100,8 @@ func (store *Store) listChangingRanges(database *pebble.DB) ([]pebble.KeyRange, 
 		err := decodeMessage(iterator, stored)
 		if progress := stored.GetProgress(); progress.GetMinStep() < stored.GetDefinition().GetLastStep() {
 			run := newRun(store.config, stored, nil)
-			ranges = append(ranges, run.makeCoveringRange(world.Step(progress.GetMinStep())+1, progress))
+			records := run.makeCoveringRange(world.Step(progress.GetMinStep())+1, progress)
+			ranges = append(ranges, records, makeDigestRange(records))
 		}
 		return err
 	})

@@ -21,6 +21,8 @@ type update struct {
 	names map[world.RunUID]string
 	// hasGarbage is set if the batch deletes records.
 	hasGarbage bool
+	// digestSumID is that of a pb.Command.SumDigests in the last entry, or 0.
+	digestSumID uint64
 	// summary is a reused buffer.
 	summary []byte
 }
@@ -70,6 +72,9 @@ func (update *update) finishRun(modified *runUpdate) error {
 	run := modified.run
 	modified.stored = run.buildStoredRun()
 	update.store.recentlyModified.Add(run.uid, struct{}{})
+	if err := update.store.queueDigests(run); err != nil {
+		return err
+	}
 	if run.pending.lineage == modified.storedLineage {
 		return nil
 	}
@@ -89,6 +94,9 @@ func (update *update) commitBatch() error {
 		return err
 	}
 	update.publishBatch()
+	if update.digestSumID != 0 {
+		return update.store.startDigestSum(update.digestSumID)
+	}
 	return nil
 }
 

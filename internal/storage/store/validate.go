@@ -53,7 +53,7 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 		}
 	case *pb.Command_PutReopenings:
 		return validateGeneration(&pb.Generation{Id: kind.PutReopenings.GetGeneration()})
-	case *pb.Command_DropRun:
+	case *pb.Command_DropRun, *pb.Command_SumDigests, *pb.Command_ConfirmDigests:
 	default:
 		return newArgumentError("command kind is missing or unknown")
 	}

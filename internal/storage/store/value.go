@@ -17,7 +17,7 @@ import (
 
 // Each flush and compaction computes the checksums of its blocks from memory, so they do not show a value that changed
 // there, or that lies under another key. Since format 4 a value therefore begins with valueMagic and the CRC-32C of its
-// key and payload. Older values stay as they are. Checksums are local: replicas compare and exchange only payloads.
+// key and payload. Older values stay as they are. Digests cover only the payloads.
 
 const (
 	// valueMagic begins with an overlong varint that is not UTF-8 either, unlike any record, protobuf or JSON value.
@@ -63,7 +63,7 @@ func decodeValue(key, value []byte) (payload []byte, err error) {
 		binary.LittleEndian.Uint32(value[len(valueMagic):]) == computeValueChecksum(key, value[valueHeaderBytes:]):
 		return value[valueHeaderBytes:], nil
 	case equalCount == len(valueMagic) || !isLegacyValue(key, value):
-		return nil, valueChecksumError{slices.Clone(key)}
+		return nil, newContentError(key, "the value of key %x: %v", key, errChecksum)
 	}
 	return value, nil
 }
@@ -75,17 +75,31 @@ func isLegacyValue(key, value []byte) bool {
 		var record world.Record
 		remaining, err := world.DecodeRecord(value, &record)
 		return err == nil && len(remaining) == 0 && isRecordKey(key) && record.AgentStep == decodeRecordKey(key)
+	case prefixDigest, prefixRecordDigest, prefixSummaryDigest, prefixMessageDigest:
+		return false
 	case prefixMessage:
 		return len(value) == 0 || json.Valid(value)
 	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(value, new(emptypb.Empty)) == nil
 }
 
-// valueChecksumError is recorded by handleError.
-type valueChecksumError struct{ key []byte }
-
-func (err valueChecksumError) Error() string {
-	return fmt.Sprintf("the value of key %x in the record store %v: %v", err.key, datadir.ErrCorrupt, errChecksum)
+// contentError reports a wrong, missing or additional key in intact files. handleError records it.
+type contentError struct {
+	key   []byte
+	cause string
 }
 
-func (valueChecksumError) Unwrap() error { return datadir.ErrCorrupt }
+func newContentError(key []byte, format string, arguments ...any) error {
+	return contentError{slices.Clone(key), fmt.Sprintf(format, arguments...)}
+}
+
+func newMissingRecordError(uid world.RunUID, step world.AgentStep) error {
+	return newContentError(appendRecordKey(nil, prefixRecord, uid, step),
+		"step %d of agent %d in run %s is missing", step.Step, step.Agent, uid)
+}
+
+func (err contentError) Error() string {
+	return fmt.Sprintf("the record store %v: %s", datadir.ErrCorrupt, err.cause)
+}
+
+func (contentError) Unwrap() error { return datadir.ErrCorrupt }

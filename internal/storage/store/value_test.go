@@ -11,7 +11,6 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestDecodeValue_NeverReturnsAnotherPayloadAfterABitFlip(t *testing.T) {
@@ -45,13 +44,18 @@ func TestDecodeValue_TakesNoDamagedHeaderForAValueOfAnEarlierFormat(t *testing.T
 	}
 }
 
-func TestDecodeValue_RefusesAChangedValueOfAnEarlierFormat(t *testing.T) {
-	store, step := openWithMessages(t), world.AgentStep{Step: 1}
+func TestGetRecord_RefusesAChangedValueOfAnEarlierFormat(t *testing.T) {
+	store, peer, step := openWithMessages(t), openWithMessages(t), world.AgentStep{Step: 1}
 	key := appendRecordKey(nil, prefixRecord, 1, step)
 	value := readStoredValue(t, store, key)[valueHeaderBytes:]
+	require.NoError(t, store.database.Set(key, value, pebble.NoSync))
+	_, err := store.GetRecord(1, step)
+	require.NoError(t, err)
 	value[len(value)/2] ^= 1
-	_, err := decodeValue(key, value)
-	require.Error(knownbug.ExpectFailure(t), err)
+	require.NoError(t, store.database.Set(key, value, pebble.NoSync))
+	_, err = store.GetRecord(1, step)
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
+	requireRepair(t, store, peer)
 }
 
 // readStoredValue returns a value with its checksum.
@@ -107,8 +111,7 @@ func TestRepair_MovesAValueBackToItsKey(t *testing.T) {
 	wrongKey[len(key)-1] ^= 1
 	require.NoError(t,
 		errors.Join(store.database.Delete(key, pebble.NoSync), store.database.Set(wrongKey, value, pebble.NoSync)))
-	_, err := store.ComputeChecksum(&pb.ContentCursor{Key: []byte{prefixRecord}}, 1<<20)
-	require.ErrorIs(t, err, datadir.ErrCorrupt)
+	require.ErrorIs(t, verifyContent(store), datadir.ErrCorrupt)
 	require.ErrorContains(t, store.Repair(t.Context(), nil), "no reachable replica can supply step 7")
 	requireRepair(t, store, peer)
 }

@@ -77,11 +77,12 @@ func (store *Store) writeUpdate(update *update) error {
 // commitBufferWith adds the buffer, which is locked and not empty, to batch and commits that.
 func (store *Store) commitBufferWith(batch *pebble.Batch) error {
 	buffer := &store.buffer
-	err := errors.Join(
-		buffer.err, buffer.writes.flushRecords(batch), writeMessage(batch, []byte{prefixHeader}, buffer.header))
+	err := errors.Join(buffer.err, writeMessage(batch, []byte{prefixHeader}, buffer.header))
 	for uid, stored := range buffer.runs {
 		err = errors.Join(err, writeMessage(batch, appendRunKey(nil, prefixRun, uid), stored))
 	}
+	err = errors.Join(err, addKeyDigests(batch), // The digests of a rewound run must follow its range deletions.
+		buffer.writes.flushRecords(batch), buffer.writes.digests.flushDigests(batch))
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}

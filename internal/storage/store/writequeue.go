@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,6 +17,8 @@ type writeQueue struct {
 	records [][]byte
 	// messages has the index entries of records.
 	messages []queuedMessage
+	// digests has the latest digest of each bucket that the records change.
+	digests digestTable
 }
 
 type queuedRecord struct {
@@ -42,6 +45,8 @@ func (queue *writeQueue) takeRecords(source *writeQueue) {
 	}
 	queue.records = append(queue.records, source.records...)
 	queue.messages = append(queue.messages, source.messages...)
+	maps.Copy(queue.digests, source.digests)
+	clear(source.digests)
 	source.clearRecords()
 }
 
