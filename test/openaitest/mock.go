@@ -23,7 +23,11 @@ type Request struct {
 	Temperature         *float64 `json:"temperature"`
 	Seed                *int64   `json:"seed"`
 	PromptCacheKey      string   `json:"prompt_cache_key"`
-	ResponseFormat      *struct {
+	Stream              bool     `json:"stream"`
+	StreamOptions       *struct {
+		IncludeUsage bool `json:"include_usage"`
+	} `json:"stream_options"`
+	ResponseFormat *struct {
 		Type       string `json:"type"`
 		JSONSchema struct {
 			Name   string `json:"name"`
@@ -74,6 +78,9 @@ func (request *Request) validate() error {
 			return fmt.Errorf("invalid role %q", message.Role)
 		}
 	}
+	if request.StreamOptions != nil && !request.Stream {
+		return errors.New("stream_options needs stream")
+	}
 	format := request.ResponseFormat
 	if format == nil {
 		return nil
@@ -106,6 +113,11 @@ const (
 	CompletionTokens = 20
 )
 
+var usage = map[string]int{
+	"prompt_tokens": PromptTokens, "completion_tokens": CompletionTokens,
+	"total_tokens": PromptTokens + CompletionTokens,
+}
+
 // WriteCompletion writes a completion with one choice. A nil content is null.
 func WriteCompletion(writer http.ResponseWriter, content any, finishReason string) {
 	writeJSON(writer, http.StatusOK, map[string]any{
@@ -114,11 +126,29 @@ func WriteCompletion(writer http.ResponseWriter, content any, finishReason strin
 			"index": 0, "finish_reason": finishReason, "logprobs": nil,
 			"message": map[string]any{"role": "assistant", "content": content, "refusal": nil},
 		}},
-		"usage": map[string]int{
-			"prompt_tokens": PromptTokens, "completion_tokens": CompletionTokens,
-			"total_tokens": PromptTokens + CompletionTokens,
-		},
+		"usage": usage,
 	})
+}
+
+// WriteStream writes the completion of WriteCompletion as events, with one character of content in each.
+func WriteStream(writer http.ResponseWriter, request *Request, content, finishReason string) {
+	writer.Header().Set("Content-Type", "text/event-stream; charset=utf-8")
+	writeChunk := func(usage any, choices ...any) {
+		data, _ := json.Marshal(map[string]any{
+			"id": "chatcmpl-mock", "object": "chat.completion.chunk", "model": "mock",
+			"choices": choices, "usage": usage,
+		})
+		fmt.Fprintf(writer, "data: %s\n\n", data)
+		_ = http.NewResponseController(writer).Flush() // fails only if the client has left
+	}
+	for _, character := range content {
+		writeChunk(nil, map[string]any{"index": 0, "delta": map[string]any{"content": string(character)}})
+	}
+	writeChunk(nil, map[string]any{"index": 0, "delta": map[string]any{}, "finish_reason": finishReason})
+	if request.StreamOptions != nil && request.StreamOptions.IncludeUsage {
+		writeChunk(usage)
+	}
+	fmt.Fprint(writer, "data: [DONE]\n\n")
 }
 
 // WriteError writes an error whose type and code are both code.

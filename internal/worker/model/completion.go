@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 )
 
 const completionsPath = "chat/completions"
+
+// bodyRefusalStatuses are those of an error that the request's body has caused. A stream reports one under status 200.
+var bodyRefusalStatuses = []int{http.StatusOK, http.StatusBadRequest, http.StatusUnprocessableEntity}
 
 func getCompletionURL(base *url.URL) *url.URL {
 	rooted := *base
@@ -54,16 +58,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		if failure.Status == 0 && ctx.Err() == nil { // The connection was refused or lost.
 			target.contexts.ResetBounds()
 		}
-		if err := recordProbeFailure(pending, failure); err != nil {
-			failure.Message, failure.isReadByRetry = err.Error(), true
-			if failure.IsTruncationProbe = errors.Is(err, openai.ErrTruncationProbe); !failure.IsTruncationProbe {
-				failure.Outcome = pb.Outcome_OUTCOME_FATAL
-			}
-		} else if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
-			failure.Message = pending.NumberError(explainCompletionRefusal(target, failure)+failure.Message, false)
-		} else if failure.Status == http.StatusInternalServerError || failure.Status == http.StatusNotImplemented {
-			failure.Message = openai.SuggestSetting(failure.Response) + failure.Message
-		}
+		explainErrorResponse(target, pending, failure)
 		failure.Usage = openai.ParseUsage(failure.Response)
 		return Result{}, failure
 	}
@@ -82,7 +77,9 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	}
 	if err != nil {
 		failure = classifyCompletionError(target, received, usage, err)
-		if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
+		if _, isAPIError := errors.AsType[*openai.APIError](err); isAPIError {
+			explainErrorResponse(target, pending, failure)
+		} else if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
 			failure.Message = pending.NumberError(failure.Message, response != nil)
 			failure.isReadByRetry = failure.IsTruncationProbe || openai.IsQuotedByRetry(failure.Message)
 		}
@@ -114,13 +111,27 @@ func (attempt *Attempt) waitForProbes(ctx context.Context, findProbe func(mayWai
 	attempt.localTime += time.Since(startTime)
 }
 
+// explainErrorResponse completes the failure of an attempt that got no completion.
+func explainErrorResponse(target *endpoint, pending *openai.PendingStep, failure *Error) {
+	if err := recordProbeFailure(pending, failure); err != nil {
+		failure.Message, failure.isReadByRetry = err.Error(), true
+		if failure.IsTruncationProbe = errors.Is(err, openai.ErrTruncationProbe); !failure.IsTruncationProbe {
+			failure.Outcome = pb.Outcome_OUTCOME_FATAL
+		}
+	} else if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
+		failure.Message = pending.NumberError(explainCompletionRefusal(target, failure)+failure.Message, false)
+	} else if failure.Status == http.StatusInternalServerError || failure.Status == http.StatusNotImplemented {
+		failure.Message = openai.SuggestSetting(failure.Response) + failure.Message
+	}
+}
+
 // recordProbeFailure returns the error that replaces the message of failure, or nil.
 func recordProbeFailure(pending *openai.PendingStep, failure *Error) error {
 	isInvalid := failure.Outcome == pb.Outcome_OUTCOME_INVALID
 	switch {
 	case isInvalid && strings.HasPrefix(failure.Message, largeRequestAdvice):
 		return pending.RecordFailure(openai.ProbeTooLarge)
-	case isInvalid && (failure.Status == http.StatusBadRequest || failure.Status == http.StatusUnprocessableEntity):
+	case isInvalid && slices.Contains(bodyRefusalStatuses, failure.Status):
 		return pending.RecordFailure(openai.ProbeRefused)
 	case failure.Outcome == pb.Outcome_OUTCOME_FAILED:
 		return pending.RecordFailure(openai.ProbeFailed)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -103,8 +104,14 @@ func (caller *Caller) postRequest(
 		received.body, _ = readBody(ctx, attempt, answer, maxErrorResponseBytes)
 		return response{}, classifyErrorResponse(target, received, openai.ParseError(received.body))
 	}
-	received.body, err = readBody(ctx, attempt, answer, maxResponseBytes+1)
-	if err != nil {
+	if target.servesCompletions && isEventStream(answer.Header) {
+		received.body, err = readStream(answer, received.endsAtClose)
+	} else {
+		received.body, err = readBody(ctx, attempt, answer, maxResponseBytes+1)
+	}
+	if errors.Is(err, openai.ErrMalformedStream) {
+		return response{}, classifyBodyError(target, received, nil, err)
+	} else if err != nil {
 		return response{}, caller.classifyTransportError(ctx, target, err, true)
 	}
 	if len(received.body) > maxResponseBytes {
@@ -121,15 +128,12 @@ func (caller *Caller) postRequest(
 
 // readBody returns at most maxBytes of the decompressed body.
 func readBody(ctx context.Context, attempt *Attempt, answer *http.Response, maxBytes int64) (body []byte, err error) {
-	reader := &reservingReader{
-		Reader: answer.Body, ctx: ctx, attempt: attempt, maxBytes: maxBytes, tiers: responseTiers,
+	decoded, err := decodeBody(answer)
+	if err != nil {
+		return nil, err
 	}
-	if strings.EqualFold(answer.Header.Get("Content-Encoding"), "gzip") {
-		reader.Reader, err = gzip.NewReader(answer.Body)
-		if err != nil {
-			return nil, err
-		}
-	} else if answer.ContentLength >= 0 {
+	reader := &reservingReader{Reader: decoded, ctx: ctx, attempt: attempt, maxBytes: maxBytes, tiers: responseTiers}
+	if decoded == answer.Body && answer.ContentLength >= 0 {
 		reader.maxBytes = answer.ContentLength
 	}
 	buffer := bytes.NewBuffer((*responsePool.Get().(*[]byte))[:0])
@@ -138,6 +142,13 @@ func readBody(ctx context.Context, attempt *Attempt, answer *http.Response, maxB
 	}
 	// Unlike a bytes.Buffer, this allocates little more than it needs.
 	return io.ReadAll(io.LimitReader(io.MultiReader(buffer, reader), maxBytes))
+}
+
+func decodeBody(answer *http.Response) (io.Reader, error) {
+	if strings.EqualFold(answer.Header.Get("Content-Encoding"), "gzip") {
+		return gzip.NewReader(answer.Body)
+	}
+	return answer.Body, nil
 }
 
 var responsePool = sync.Pool{New: func() any { return new([]byte) }}

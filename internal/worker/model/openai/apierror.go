@@ -135,6 +135,8 @@ var settingHints = []struct {
 }{
 	{systemRolePattern, "system_role=user"},
 	{regexp.MustCompile(`\bseed\b`), "omit_fields=[seed]"},
+	{regexp.MustCompile(`stream_options|include_usage`), "omit_fields=[stream_options]"},
+	{regexp.MustCompile(`(?i)\bstream(ing)?\b.{0,60}support|support.{0,60}\bstream`), "stream=false"},
 	{schemaErrorPattern, "structured_output=false"},
 	// A message about the context length can name this field too.
 	{

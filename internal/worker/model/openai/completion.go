@@ -57,15 +57,25 @@ type envelope struct {
 }
 
 type choice struct {
-	FinishReason string `json:"finish_reason"`
-	Message      struct {
-		Content jsontext.Value `json:"content"`
-		Refusal string         `json:"refusal"`
-		// These are extensions, so a value that is not a string is ignored.
-		ReasoningContent any `json:"reasoning_content"`
-		Reasoning        any `json:"reasoning"`
-	} `json:"message"`
-	Error map[string]any `json:"error"`
+	FinishReason string         `json:"finish_reason"`
+	Message      replyMessage   `json:"message"`
+	Error        map[string]any `json:"error,omitempty"`
+}
+
+// replyMessage is the message of a choice, or a part of it in a stream.
+type replyMessage struct {
+	Content jsontext.Value `json:"content"`
+	Refusal string         `json:"refusal,omitempty"`
+	// These are extensions, so a value that is not a string is ignored.
+	ReasoningContent any `json:"reasoning_content,omitempty"`
+	Reasoning        any `json:"reasoning,omitempty"`
+}
+
+func (message *replyMessage) parseTexts() (content, reasoning string, err error) {
+	content, reasoning, err = parseContent(message.Content)
+	reasoningContent, _ := message.ReasoningContent.(string)
+	separateReasoning, _ := message.Reasoning.(string)
+	return content, cmp.Or(reasoningContent, separateReasoning, reasoning), err
 }
 
 // ParseUsage returns the usage that any response body reports.
@@ -116,13 +126,10 @@ func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts) ([]b
 	if pending.plan.paddingCount > 0 {
 		return nil, pending.checkProbe(tokens)
 	}
-	content, reasoning, err := parseContent(choice.Message.Content)
+	content, reasoning, err := choice.Message.parseTexts()
 	if err != nil {
 		return nil, err
 	}
-	reasoningContent, _ := choice.Message.ReasoningContent.(string)
-	separateReasoning, _ := choice.Message.Reasoning.(string)
-	reasoning = cmp.Or(reasoningContent, separateReasoning, reasoning)
 	saved := output{content, reasoning, choice.FinishReason, tokens, pending.ServedModel}
 	if err := pending.checkReplyLength(&saved); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrServerSettings, err)

@@ -19,7 +19,8 @@ import (
 var (
 	// maxTokensFields are the names under which servers read the token limit. Several refuse a request with both.
 	maxTokensFields = []string{"max_completion_tokens", "max_tokens"}
-	omittableFields = slices.Concat([]string{"model", "seed", "temperature", "response_format"}, maxTokensFields)
+	omittableFields = slices.Concat(
+		[]string{"model", "seed", "temperature", "response_format", "stream_options"}, maxTokensFields)
 	// reservedFields have their own settings, or would change the form of the completion.
 	reservedFields = slices.Concat([]string{"model", "messages", "seed", "temperature", "stream", "n"}, maxTokensFields)
 
@@ -74,6 +75,9 @@ func buildFixedFields(options *pb.OpenAI, format replyFormat, maxTokens int32) (
 	}
 	if options.GetStructuredOutput() {
 		fields["response_format"] = format.buildSchema()
+	}
+	if options.GetStream() {
+		fields["stream"], fields["stream_options"] = true, map[string]bool{"include_usage": true}
 	}
 	for _, name := range options.GetOmitFields() {
 		if err := checkChoice("omit_fields", name, omittableFields...); err != nil {
