@@ -4,7 +4,6 @@ package model
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -97,7 +96,7 @@ type Caller struct {
 	// versionDigest covers the settings that can change answers without changing the body. Unlike
 	// pb.Model.ComputeAnswerDigest it is equal in all builds, as the keys of one step must be.
 	versionDigest uint64
-	endpoints     []*endpoint
+	endpoints     *endpointList
 	adapter       *openai.Adapter // nil unless the model's kind is openai
 }
 
@@ -107,16 +106,9 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 	if options.GetEnvironment == nil {
 		options.GetEnvironment = os.Getenv
 	}
-	resolved, err := resolveCredentials(settings, options)
+	endpoints, err := newEndpointList(settings, options)
 	if err != nil {
 		return nil, err
-	}
-	if len(resolved) == 0 {
-		return nil, errors.New("model.url is not set")
-	}
-	endpoints := make([]*endpoint, len(resolved))
-	for index, entry := range resolved {
-		endpoints[index] = &endpoint{credentials: entry}
 	}
 	caller := &Caller{
 		rules:          spec.GetRules(),
@@ -131,10 +123,6 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 		caller.adapter, err = openai.NewAdapter(spec)
 		if err != nil {
 			return nil, err
-		}
-		for index, target := range endpoints {
-			target.contexts.URLIndex = index
-			target.url, target.servesCompletions = getCompletionURL(target.url), true
 		}
 	}
 	return caller, nil
@@ -168,7 +156,7 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 		return Result{}, newCanceledError(false)
 	}
 
-	target := caller.endpoints[uint(attempt.URLIndex)%uint(len(caller.endpoints))]
+	target := caller.endpoints.getEndpoint(attempt.URLIndex)
 	var result Result
 	var failure *Error
 	if caller.adapter != nil {

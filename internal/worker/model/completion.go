@@ -55,8 +55,10 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	}
 	received, failure := caller.postRequest(ctx, target, attempt, body, world.ComputeDigest(body))
 	if failure != nil {
-		if failure.Status == 0 && ctx.Err() == nil { // The connection was refused or lost.
+		if failure.Outcome == pb.Outcome_OUTCOME_UNREACHABLE {
 			target.contexts.ResetBounds()
+		} else if failure.Status == 0 && ctx.Err() == nil { // The connection was lost.
+			target.resetLimiter.Do(target.contexts.ResetBounds)
 		}
 		explainErrorResponse(target, pending, failure)
 		failure.Usage = openai.ParseUsage(failure.Response)

@@ -46,7 +46,7 @@ func HasCredentials(getEnvironment func(name string) string) bool {
 func MoveCredentialsToEnvironment(model *pb.Model) error {
 	err := settings.CheckNoCredentials(model)
 	// Adding to a configured list would let a scenario direct headersVariable to any URL.
-	if err == nil || os.Getenv(urlVariable)+os.Getenv(headersVariable) != "" {
+	if err == nil || os.Getenv(urlVariable)+os.Getenv(headersVariable)+os.Getenv(headersFileVariable) != "" {
 		return err
 	}
 	list := strings.Join(model.GetUrls(), ",")
@@ -102,13 +102,14 @@ func (credentials credentials) hasSecret() bool {
 
 // loadCredentials returns the credentials that the environment holds for runs of this kind.
 func loadCredentials(getEnvironment func(string) string, kind pb.ModelKind) ([]credentials, error) {
-	header, headerError := parseHeaders(getEnvironment(headersVariable))
+	header, headerError := loadHeaders(getEnvironment)
 	addresses, addressError := parseURLList(urlVariable, getEnvironment(urlVariable))
 	if err := cmp.Or(headerError, addressError); err != nil {
 		return nil, err
 	}
 	if len(header) > 0 && len(addresses) == 0 {
-		return nil, fmt.Errorf("%s is set, but %s lists no URL to send it to", headersVariable, urlVariable)
+		return nil, fmt.Errorf("%s or %s is set, but %s lists no URL to send it to",
+			headersVariable, headersFileVariable, urlVariable)
 	}
 	var baseURLs []listedURL
 	apiKey := strings.TrimSpace(getEnvironment(apiKeyVariable))
@@ -172,7 +173,7 @@ func parseURLList(variable, list string) (addresses []listedURL, err error) {
 }
 
 // parseHeaders reads one header per line. Its errors quote no value.
-func parseHeaders(text string) (http.Header, error) {
+func parseHeaders(source, text string) (http.Header, error) {
 	header := http.Header{}
 	for index, line := range strings.Split(text, "\n") {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
@@ -180,9 +181,9 @@ func parseHeaders(text string) (http.Header, error) {
 		switch {
 		case name == "" && value == "":
 		case value == "" || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value):
-			return nil, fmt.Errorf("line %d of %s must have the form NAME: VALUE", index+1, headersVariable)
+			return nil, fmt.Errorf("line %d of %s must have the form NAME: VALUE", index+1, source)
 		case slices.Contains(reservedHeaders, name) || strings.HasPrefix(name, "Outstep-"):
-			return nil, fmt.Errorf("line %d of %s sets the reserved header %s", index+1, headersVariable, name)
+			return nil, fmt.Errorf("line %d of %s sets the reserved header %s", index+1, source, name)
 		default:
 			header.Add(name, value)
 		}

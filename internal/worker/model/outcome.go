@@ -62,8 +62,8 @@ func (caller *Caller) classifyConnectionError(target *endpoint, err error) *Erro
 		failure.Message += "; the URL may need http:// in place of https://"
 	}
 	target.hasPermanentError.Store(isPlaintextPort || isUntrusted || isHandshakeRefused(err))
-	mayWork := func(candidate *endpoint) bool { return !candidate.hasPermanentError.Load() }
-	if !slices.ContainsFunc(caller.endpoints, mayWork) {
+	mayWork := func(candidate *endpointState) bool { return !candidate.hasPermanentError.Load() }
+	if !slices.ContainsFunc(caller.endpoints.states, mayWork) {
 		failure.Outcome, failure.Unbilled = pb.Outcome_OUTCOME_FATAL, true
 	}
 	return failure
