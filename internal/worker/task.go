@@ -156,6 +156,9 @@ func (task *task) runCall() {
 	var encoded []byte
 	var responder *pb.Responder
 	result, err := task.callModel(request)
+	if err != nil && !task.isLookupCanceled {
+		worker.lostCalls.recordError(slog.Default(), time.Now(), task.settings.GetName(), err)
+	}
 	report := task.buildReport(result.Usage, err)
 	if task.isLookupCanceled { // A failure would count against the endpoint.
 		report.Outcome = pb.Outcome_OUTCOME_CANCELED

@@ -71,6 +71,7 @@ type worker struct {
 	goroutines *goroutinePool
 
 	privateValues *privateCache
+	lostCalls     lostCallLog
 
 	// messageReady is notified when the table has something new for the coordinator.
 	messageReady contexts.Signal

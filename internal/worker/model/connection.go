@@ -2,8 +2,10 @@ package model
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -17,6 +19,10 @@ const (
 	// idleTimeout is below the times after which servers close an idle connection: Gunicorn 2 s, uvicorn 5 s. A
 	// request that is sent while the server closes the connection can be indistinguishable from one lost in mid-call.
 	idleTimeout = 1500 * time.Millisecond
+
+	// A connection starts no call after 1 to 1.5 times minLifetime, so that calls follow the servers that are added to
+	// or removed from a name or a load balancer. The range spreads the handshakes.
+	minLifetime = 15 * time.Second
 
 	// minRejectableBytes exempts from writeErrorDelay the alert with which TLS closes a connection.
 	writeErrorDelay, minRejectableBytes = 500 * time.Millisecond, 256
@@ -55,6 +61,7 @@ func LimitIdleConnections(count int) {
 // request is incomplete. A TCP reset does not show how much of the request arrived.
 type connection struct {
 	net.Conn
+	expiryTime time.Time
 	// mutex orders each write before or after the inspection of the send queue.
 	mutex                   sync.Mutex
 	hasEnded, isUndelivered bool
@@ -66,13 +73,22 @@ func dialConnection(ctx context.Context, network, address string) (net.Conn, err
 		Enable: true, Idle: keepaliveIdle, Interval: pathProbePeriod,
 		Count: int((pathTimeout - keepaliveIdle) / pathProbePeriod),
 	}}
-	dialed, err := dialer.DialContext(ctx, network, address)
+	dialed, err := dialRandomAddress(ctx, dialer, net.DefaultResolver.LookupNetIP, network, address)
 	if err != nil {
 		return nil, err
 	}
-	opened := &connection{Conn: dialed}
+	opened := &connection{Conn: dialed, expiryTime: time.Now().Add(minLifetime + rand.N(minLifetime/2))}
 	time.AfterFunc(pathProbePeriod, opened.checkPath)
 	return opened, nil
+}
+
+// hasExpired takes a connection of httpTransport.
+func hasExpired(used net.Conn) bool {
+	if secured, ok := used.(*tls.Conn); ok {
+		return hasExpired(secured.NetConn())
+	}
+	plaintext, ok := used.(*connection)
+	return ok && time.Now().After(plaintext.expiryTime)
 }
 
 // checkPath detects a lost network path while data is unacknowledged, during which the kernel sends no keepalive

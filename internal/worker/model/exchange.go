@@ -44,7 +44,7 @@ func (caller *Caller) postRequest(
 	ctx context.Context, target *endpoint, attempt *Attempt, body []byte, digest uint64,
 ) (response, *Error) {
 	reader := bytes.NewReader(body)
-	var isAbandoned, hasStarted atomic.Bool
+	var isAbandoned, isExpired, hasStarted atomic.Bool
 	var reused net.Conn
 	exchangeCtx, stopConnectTimer := ctx, func() bool { return false }
 	if target.url.Scheme == "https" { // The transport allows a proxy a minute between the dial and the handshake.
@@ -56,6 +56,11 @@ func (caller *Caller) postRequest(
 	}
 	trace := &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { // called by RoundTrip itself
+			if info.Reused && hasExpired(info.Conn) { // Only now is it certain that no other call has the connection.
+				isExpired.Store(true)
+				info.Conn.Close()
+				return
+			}
 			stopConnectTimer()
 			target.hasPermanentError.Store(false)
 			if info.Reused {
@@ -70,6 +75,9 @@ func (caller *Caller) postRequest(
 			}
 		},
 		WroteHeaders: func() {
+			if isExpired.Load() {
+				return
+			}
 			hasStarted.Store(!isAbandoned.Load())
 			if attempt.OnStarted != nil {
 				attempt.OnStarted()
@@ -77,7 +85,9 @@ func (caller *Caller) postRequest(
 		},
 		WroteRequest: func(httptrace.WroteRequestInfo) {
 			reader.Reset(nil) // the transport has finished reading, but keeps reader until the response ends
-			attempt.OnSent()
+			if !isExpired.Load() {
+				attempt.OnSent()
+			}
 		},
 	}
 	// GetBody stays nil: with it, the transport would resend a request that has
@@ -87,7 +97,9 @@ func (caller *Caller) postRequest(
 		Body: io.NopCloser(reader), ContentLength: reader.Size(),
 	}
 	answer, err := httpTransport.RoundTrip(request.WithContext(httptrace.WithClientTrace(exchangeCtx, trace)))
-	if err != nil {
+	if err != nil && isExpired.Load() { // Nothing was sent.
+		return caller.postRequest(ctx, target, attempt, body, digest)
+	} else if err != nil {
 		// Only a reused connection can have been closed for idleness. A service that
 		// drops new connections too must use up retry_timeout, or it would be retried forever.
 		wasClosedIdle := ctx.Err() == nil && isRequestUndelivered(reused)

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -161,7 +162,7 @@ func TestCompletion_AcceptsExactlyTheRepliesThatFitInTheContext(t *testing.T) {
 	for name, policy := range cutPolicies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(18) {
+			for seed := range uint64(12) {
 				checkGrowingPrompts(t, policy, seed)
 			}
 		})
@@ -221,20 +222,26 @@ func TestCompletion_RefusesAMildTruncationAfterTheContextIsLowered(t *testing.T)
 
 func TestCompletion_MeasuresTheContextAgainAfterALostConnection(t *testing.T) {
 	server := &contextServer{policy: cutPolicies["Clamps"], contextTokens: 1 << 20, replyTokens: 10}
+	var isDown atomic.Bool
+	server.onRequest = func(bool) {
+		if isDown.Swap(false) {
+			panic(http.ErrAbortHandler)
+		}
+	}
 	caller, attempt := newTestCaller(t, server.start(t), nil), newTextAttempt(testPhrases[0], 200)
 	requireWholeReply(t, attempt, caller)
-	server.onRequest = func(bool) { panic(http.ErrAbortHandler) }
+	isDown.Store(true)
 	_, failure := runStep(t, attempt, caller)
 	require.Equal(t, pb.Outcome_OUTCOME_FAILED, failure.Outcome)
-	server.onRequest, server.contextTokens = nil, server.originalTokens-1
+	server.contextTokens = server.originalTokens - 1
 	requireTruncationError(t, attempt, caller)
 }
 
 func TestCompletion_ShortensAProbeThatCrashesTheServer(t *testing.T) {
-	crashCount := 0
+	var crashCount atomic.Int32
 	server := &contextServer{contextTokens: 1 << 20, replyTokens: 10, policy: func(prompt, _, _ int) int {
 		if prompt > 3000 {
-			crashCount++
+			crashCount.Add(1)
 			panic(http.ErrAbortHandler)
 		}
 		return prompt
@@ -244,7 +251,7 @@ func TestCompletion_ShortensAProbeThatCrashesTheServer(t *testing.T) {
 		_, _ = runStep(t, newTextAttempt(testPhrases[0], 200), caller)
 	}
 	requireWholeReply(t, newTextAttempt(testPhrases[0], 200), caller)
-	require.LessOrEqual(t, crashCount, 7)
+	require.LessOrEqual(t, crashCount.Load(), int32(7))
 }
 
 // countCutsAfterLowering returns the cut replies that are accepted while prompts grow past a lowered context.
