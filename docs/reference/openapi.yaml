@@ -33,6 +33,7 @@ paths:
       description: If the Prefer header is "processing", the server may send status 102 every second until it answers.
       parameters:
         - {name: allow_model_change, in: query, description: "With a JSON body, as the flag of outstep submit", schema: {type: boolean}}
+        - {name: new, in: query, description: "With a JSON body, refuse an id that exists", schema: {type: boolean}}
       requestBody:
         required: true
         description: >-

@@ -46,6 +46,7 @@ func submitScenarioRequest(
 ) (submitted *api.Submission, err error) {
 	submission := submission{
 		command: &cobra.Command{}, runID: request.RunID, allowModelChange: request.AllowModelChange,
+		mustBeNew: request.MustBeNew,
 	}
 	submission.command.SetErr(io.Discard)
 	submission.Scenario, err = submission.flags.parseScenario(scenario.Input{Name: "request", Content: request.Content})

@@ -5,5 +5,5 @@ import "embed"
 
 // Files holds everything that pip needs to install the package.
 //
-//go:embed pyproject.toml outstep_service/*.py outstep_service/py.typed
+//go:embed pyproject.toml hatch_build.py outstep/*.py outstep/py.typed outstep_service/*.py outstep_service/py.typed
 var Files embed.FS

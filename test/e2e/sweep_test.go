@@ -50,6 +50,8 @@ func TestAScenarioInJSONHasTheRulesOfTheCommand(t *testing.T) {
 	require.Equal(t, labeledStatus{requested.id, "completed", map[string]string{"variant": "8"}},
 		parseJSON[labeledStatus](t, body))
 
+	status, body = cluster.putScenario(t, requested.id+"?new=true", scenario)
+	require.Equal(t, http.StatusBadRequest, status, body)
 	agentsFile := writeFile(t, t.TempDir(), "agents.jsonl", strings.Join(agents, "\n"))
 	for _, test := range [][3]string{
 		{`"seed":42`, `"seed":43`, "exists with a different scenario"},

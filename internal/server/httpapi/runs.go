@@ -94,8 +94,8 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 	if hasJSONBody(request) && handler.SubmitScenario != nil {
 		return handler.serveScenario(writer, request)
 	}
-	if request.URL.Query().Has("allow_model_change") {
-		return newError(api.CodeInvalidArgument, "allow_model_change needs Content-Type: %s", jsonContentType)
+	if query := request.URL.Query(); query.Has("allow_model_change") || query.Has("new") {
+		return newError(api.CodeInvalidArgument, "allow_model_change and new need Content-Type: %s", jsonContentType)
 	}
 	coordinator, err := handler.Cluster.GetCoordinator()
 	if err != nil {

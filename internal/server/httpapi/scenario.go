@@ -17,9 +17,9 @@ type SubmitScenarioFunc func(context.Context, ScenarioRequest) (*api.Submission,
 
 // ScenarioRequest is a submission in JSON.
 type ScenarioRequest struct {
-	RunID            string
-	Content          []byte
-	AllowModelChange bool
+	RunID                       string
+	Content                     []byte
+	AllowModelChange, MustBeNew bool
 }
 
 const (
@@ -41,6 +41,9 @@ func hasJSONBody(request *http.Request) bool {
 func (handler *handler) serveScenario(writer http.ResponseWriter, request *http.Request) (err error) {
 	ctx, submitted := request.Context(), ScenarioRequest{RunID: request.PathValue("run")}
 	if submitted.AllowModelChange, err = parseBoolParameter(request, "allow_model_change"); err != nil {
+		return err
+	}
+	if submitted.MustBeNew, err = parseBoolParameter(request, "new"); err != nil {
 		return err
 	}
 	reservedBytes := max(request.ContentLength, minScenarioBytes)
