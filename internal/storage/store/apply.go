@@ -80,6 +80,8 @@ func (update *update) applyCommand(command *pb.Command) error {
 		return update.openRun(kind.OpenRun)
 	case *pb.Command_PutReopenings:
 		return update.putReopenings(kind.PutReopenings)
+	case *pb.Command_PutReuseStep:
+		return update.putReuseStep(kind.PutReuseStep)
 	case *pb.Command_RewindRun:
 		return update.rewindRun(kind.RewindRun)
 	case *pb.Command_DropRun:
@@ -160,16 +162,22 @@ func (update *update) writeRecords(run *run, records []byte) error {
 	hasSubscription := len(run.subscriptions) > 0
 	update.store.mutex.Unlock()
 
-	return decodeRecords(records, func(record *world.Record, encoded []byte) error {
-		if !run.acceptRecord(record) {
-			return nil
-		}
+	storeRecord := func(record *world.Record, encoded []byte) error {
 		if hasSubscription && record.IsSpan() { // A span is its own summary.
 			run.pending.summaries = append(run.pending.summaries, encoded...)
 		} else if hasSubscription {
 			run.pending.summaries = appendSummary(run.pending.summaries, record, run.firstStep)
 		}
 		return update.writeRecord(run, record, encoded)
+	}
+	if run.hasBirths {
+		return run.writeFamilies(records, storeRecord)
+	}
+	return decodeRecords(records, func(record *world.Record, encoded []byte) error {
+		if !run.acceptRecord(record) {
+			return nil
+		}
+		return storeRecord(record, encoded)
 	})
 }
 

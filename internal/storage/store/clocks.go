@@ -1,12 +1,17 @@
 package store
 
-import "outstep/internal/world"
+import (
+	"slices"
+
+	"outstep/internal/world"
+)
 
 // layout describes the part of a run that one shard stores.
 type layout struct {
 	shard, shardCount int
-	// agentCount covers all shards.
+	// agentCount covers all shards. With hasBirths, it counts the initial agents.
 	agentCount          int
+	hasBirths           bool
 	firstStep, lastStep world.Step
 }
 
@@ -20,8 +25,16 @@ func (layout layout) countLocalAgents(limit int) int {
 // getLocalIndex returns the rank of agent among the shard's agents.
 func (layout layout) getLocalIndex(agent world.AgentIndex) int { return int(agent) / layout.shardCount }
 
+// getIndexLimit returns the bound of the indexes that the run can have.
+func (layout layout) getIndexLimit() int {
+	if layout.hasBirths {
+		return world.MaxAgentCount
+	}
+	return layout.agentCount
+}
+
 func (layout layout) hasAgent(agent world.AgentIndex) bool {
-	return 0 <= agent && int(agent) < layout.agentCount && agent.GetShard(layout.shardCount) == layout.shard
+	return 0 <= agent && int(agent) < layout.getIndexLimit() && agent.GetShard(layout.shardCount) == layout.shard
 }
 
 func (layout layout) hasStep(step world.Step) bool {
@@ -33,9 +46,10 @@ func (layout layout) hasStep(step world.Step) bool {
 type clockTable struct {
 	// clocks is indexed by local index.
 	clocks []world.Step
-	// agentCounts[i] is the number of agents with the clock lowest + i, up to highest.
+	// agentCounts[i] is the number of living agents with the clock lowest + i, up to highest.
 	agentCounts     []int
 	lowest, highest world.Step
+	population
 }
 
 func newClockTable(layout layout, lowest world.Step) clockTable {
@@ -44,6 +58,9 @@ func newClockTable(layout layout, lowest world.Step) clockTable {
 		table.clocks[index] = lowest
 	}
 	table.agentCounts = []int{len(table.clocks)}
+	if layout.hasBirths {
+		table.slots = slices.Repeat([]slot{{livingSince: layout.firstStep}}, len(table.clocks))
+	}
 	if len(table.clocks) == 0 {
 		// These values do not affect a minimum or maximum over all shards.
 		table.lowest, table.highest = layout.lastStep, layout.firstStep

@@ -11,15 +11,16 @@ import (
 	"outstep/internal/world"
 )
 
-// Summaries, the message index and their digests are functions of the records, so a repair computes those that no
-// replica can read.
+// Summaries, the message index, the registry and their digests are functions of the records, so a repair computes
+// those that no replica can read.
 // The index needs that most: its tables overlap, so one damaged block fails the reads of keys in other tables too.
 
 // derivedPageBytes bounds the memory of derivePage, which reads a period's records once for each page.
 const derivedPageBytes = 32 << 20
 
 func isDerivedPrefix(prefix byte) bool {
-	return prefix == prefixSummary || prefix == prefixMessage || slices.Contains(bucketDigestPrefixes, prefix)
+	return prefix == prefixSummary || prefix == prefixMessage || prefix == prefixLife ||
+		slices.Contains(bucketDigestPrefixes, prefix)
 }
 
 // derivePage is readPage for a derived prefix. The page ends within the period of messages in which it starts.
@@ -52,6 +53,9 @@ func deriveEntries(uid world.RunUID, records []byte, digests digestTable, addEnt
 		digests.addRecord(uid, record, encoded, summary)
 		if len(summary) > 0 {
 			addEntry(appendRecordKey(nil, prefixSummary, uid, record.AgentStep), summary)
+		}
+		if entry := buildLifeEntry(uid, record); entry.key != nil {
+			addEntry(entry.key, entry.value)
 		}
 		var queue writeQueue
 		queue.addMessages(uid, record)

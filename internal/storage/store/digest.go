@@ -13,13 +13,14 @@ import (
 // changes the bucket. A store therefore shows by itself whether it lacks a key, has a further one or has a wrong value.
 //
 // A bucket is named by the common start of its keys. The records of a run and step form one, and so do its summaries,
-// and its messages to one recipient. Any other key is a bucket of its own. Digests sort like their buckets, so one
-// range deletion removes those of a range of whole buckets. An absent digest is that of an empty bucket.
+// its births and removals, and its messages to one recipient. Any other key is a bucket of its own. Digests sort like
+// their buckets, so one range deletion removes those of a range of whole buckets. An absent digest is that of an empty
+// bucket.
 
 // bucketPrefixes has the prefixes whose buckets hold several keys, and bucketDigestPrefixes those of their digests.
 var (
-	bucketPrefixes       = []byte{prefixRecord, prefixSummary, prefixMessage}
-	bucketDigestPrefixes = []byte{prefixRecordDigest, prefixSummaryDigest, prefixMessageDigest}
+	bucketPrefixes       = []byte{prefixRecord, prefixSummary, prefixMessage, prefixLife}
+	bucketDigestPrefixes = []byte{prefixRecordDigest, prefixSummaryDigest, prefixMessageDigest, prefixLifeDigest}
 )
 
 // digest is additive, so it does not depend on the order of the keys, or on how they were batched. Both fields wrap.
@@ -71,7 +72,7 @@ func isDigestPrefix(prefix byte) bool {
 // getBucketNameBytes returns 0 if each key with prefix is a bucket of its own.
 func getBucketNameBytes(prefix byte) int {
 	switch prefix {
-	case prefixRecord, prefixSummary:
+	case prefixRecord, prefixSummary, prefixLife:
 		return stepKeyBytes
 	case prefixMessage:
 		return mailboxStepBytes

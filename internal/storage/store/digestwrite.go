@@ -14,17 +14,19 @@ import (
 type bucketID struct {
 	uid  world.RunUID
 	step world.Step
-	// kind is the recipient of the messages, recordBucket or summaryBucket.
+	// kind is the recipient of the messages, or one of the constants below.
 	kind world.AgentIndex
 }
 
-const recordBucket, summaryBucket world.AgentIndex = -2, -1
+const lifeBucket, recordBucket, summaryBucket world.AgentIndex = -3, -2, -1
 
 func (bucket bucketID) appendDigestKey(buffer []byte) []byte {
 	mailbox := world.AgentStep{Agent: bucket.kind, Step: getPeriodStart(bucket.step)}
 	switch step := (world.AgentStep{Step: bucket.step}); bucket.kind {
 	case recordBucket:
 		return appendRecordKey(buffer, prefixRecordDigest, bucket.uid, step)[:stepKeyBytes]
+	case lifeBucket:
+		return appendRecordKey(buffer, prefixLifeDigest, bucket.uid, step)[:stepKeyBytes]
 	case summaryBucket:
 		return appendRecordKey(buffer, prefixSummaryDigest, bucket.uid, step)[:stepKeyBytes]
 	default:
@@ -43,6 +45,9 @@ func (table digestTable) addRecord(uid world.RunUID, record *world.Record, encod
 	if len(summary) > 0 {
 		key = appendRecordKey(buffer[:0], prefixSummary, uid, record.AgentStep)
 		table.addDigest(bucketID{uid, record.Step, summaryBucket}, hashEntry(key, summary))
+	}
+	if entry := buildLifeEntry(uid, record); entry.key != nil {
+		table.addDigest(bucketID{uid, record.Step, lifeBucket}, hashEntry(entry.key, entry.value))
 	}
 	message := world.MessageKey{AgentStep: record.AgentStep}
 	for recipient, body := range record.Send.All() {

@@ -11,9 +11,9 @@ import (
 	"outstep/internal/world"
 )
 
-// listKeyRanges returns the ranges that hold a run's ids, messages, records and summaries.
+// listKeyRanges returns the ranges that hold a run's ids, lives, messages, records and summaries.
 func listKeyRanges(uid world.RunUID) (ranges []pebble.KeyRange) {
-	for _, prefix := range []byte{prefixIDs, prefixCarried, prefixRecord, prefixSummary, prefixMessage} {
+	for _, prefix := range []byte{prefixIDs, prefixCarried, prefixLife, prefixRecord, prefixSummary, prefixMessage} {
 		ranges = append(ranges, makeRunRange(prefix, uid))
 	}
 	return ranges

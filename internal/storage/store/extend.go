@@ -10,7 +10,7 @@ import (
 func (update *update) extendRun(replaced *run, lastStep world.Step) {
 	replaced.invalidate(ErrExtended)
 	table := &replaced.pending.table
-	if len(table.clocks) == 0 {
+	if !table.hasLivingAgent() {
 		table.lowest = lastStep // as in newClockTable
 	}
 	stored := replaced.buildStoredRun()

@@ -49,15 +49,13 @@ func appendSummary(buffer []byte, record *world.Record, firstStep world.Step) []
 		AgentStep: record.AgentStep, Position: record.Position, Public: record.Public, Private: record.Private,
 		IdleStepCount: record.IdleStepCount, Idle: record.Idle,
 		Attributes: record.Attributes, Send: record.Send, InboxBacklog: record.InboxBacklog,
+		ID: record.ID, Parent: record.Parent, IsRemoved: record.IsRemoved,
 	}
 	if record.Step != firstStep { // A stored summary is that of a first step, and its format has no latency.
 		summary.Latency = record.Latency
 	}
 	if len(record.Send) > world.MaxInlineBytes {
-		summary.Send = nil
-		for recipient := range record.Send.All() {
-			summary.Send = summary.Send.AppendMessage(recipient, nil)
-		}
+		summary.Send = record.Send.OmitBodies()
 	}
 	for _, value := range [...]*world.Value{&summary.Public, &summary.Private} {
 		if len(value.Bytes) > world.MaxInlineBytes || value.Step != record.Step && record.Step != firstStep {
@@ -78,7 +76,7 @@ func (store *Store) FollowRun(
 		subscription := &subscription{changed: contexts.NewSignal()}
 		scan := store.newScan(run, ScanRequest{FirstStep: firstStep, LastStep: run.lastStep, AsStored: true})
 		scan.isSummary, scan.knownClocks = true, knownClocks
-		if count := int64(len(knownClocks)); count > 0 && count != scan.agentCount {
+		if count := int64(len(knownClocks)); count > 0 && count != scan.agentCount && !run.hasBirths {
 			return newArgumentError("known_clocks has %d bytes, but the shard has %d agents", count, scan.agentCount)
 		}
 		response, err := store.addSubscription(scan, subscription)
@@ -129,6 +127,7 @@ func (store *Store) addSubscription(scan *scan, subscription *subscription) (*pb
 	if err := run.checkSaved(world.AgentStep{Agent: AllAgents, Step: scan.FirstStep}); err != nil {
 		return nil, err
 	}
+	scan.copyLives()
 	scan.excludeUnsavedSteps()
 	run.subscriptions[subscription] = struct{}{}
 	return store.drainBacklog(run, subscription)

@@ -25,6 +25,7 @@ const (
 	prefixGarbage = 'h' // + log index, run UID: empty; each replica deletes it by itself
 	prefixIDs     = 'i' // + run UID, first agent: pb.AgentIDs
 	prefixCarried = 'j' // as prefixMessage, with period 0: pb.Message without its key
+	prefixLife    = 'k' // + run UID, step, world.GetMailbox of the id, agent: a birth or a removal (registry.go)
 	prefixLedger  = 'l' // + run UID: pb.Ledger
 	prefixMap     = 'm' // pb.ClusterMap
 	prefixDigest  = 'n' // + any key that is in no bucket of several: its digest
@@ -35,6 +36,7 @@ const (
 	prefixRecordDigest  = 'v' // + run UID, step: the digest of the records and spans that begin at the step
 	prefixSummaryDigest = 'w' // + run UID, step: the digest of the summaries
 	prefixMessageDigest = 'x' // + run UID, first step of the period, recipient, step: the digest of the messages
+	prefixLifeDigest    = 'y' // + run UID, step: the digest of the births and removals
 )
 
 const (
@@ -93,11 +95,11 @@ func makePrefixRange(prefix byte) pebble.KeyRange {
 	return pebble.KeyRange{Start: []byte{prefix}, End: []byte{prefix + 1}}
 }
 
-// listMetadataRanges returns the ranges of all keys but ids, messages, records and summaries.
+// listMetadataRanges returns the ranges of all keys but ids, lives, messages, records and summaries.
 func listMetadataRanges() []pebble.KeyRange {
 	return []pebble.KeyRange{
 		{Start: []byte{prefixHeader}, End: []byte{prefixIDs}},
-		{Start: []byte{prefixCarried + 1}, End: []byte{prefixRecord}},
+		{Start: []byte{prefixLife + 1}, End: []byte{prefixRecord}},
 	}
 }
 

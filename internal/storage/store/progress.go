@@ -28,7 +28,7 @@ func (store *Store) GetProgressUpTo(uid world.RunUID, keptStep world.Step) (prog
 	err = store.useRunWithClocks(uid, func(run *run) error {
 		store.mutex.Lock()
 		progress = run.buildProgress(store.appliedTerm)
-		clocks := slices.Clone(run.published.clocks)
+		clocks, slots := slices.Clone(run.published.clocks), slices.Clone(run.published.slots)
 		store.mutex.Unlock()
 		if clocks == nil {
 			clocks = slices.Repeat([]world.Step{world.Step(progress.GetMinStep())}, run.getLocalAgentCount())
@@ -37,26 +37,30 @@ func (store *Store) GetProgressUpTo(uid world.RunUID, keptStep world.Step) (prog
 			if err := store.verifyRewoundKeys(run, keptStep, progress); err != nil {
 				return err
 			}
-			return run.subtractStepsAbove(database, max(keptStep, run.firstStep), clocks, progress)
+			return run.subtractStepsAbove(database, max(keptStep, run.firstStep), clocks, slots, progress)
 		})
 	})
 	return progress, err
 }
 
-// subtractStepsAbove lowers progress, which must describe clocks, to keptStep. The
+// subtractStepsAbove lowers progress, which must describe clocks and slots, to keptStep. The
 // subtracted calls keep their usage. Records that were saved after clocks are ignored.
 func (run *run) subtractStepsAbove(
-	database *pebble.DB, keptStep world.Step, clocks []world.Step, progress *pb.Progress,
+	database *pebble.DB, keptStep world.Step, clocks []world.Step, slots []slot, progress *pb.Progress,
 ) error {
 	if world.Step(progress.GetMaxStep()) <= keptStep {
 		return nil
 	}
 	progress.MinStep, progress.MaxStep = min(progress.GetMinStep(), int32(keptStep)), int32(keptStep)
-	for _, clock := range clocks {
-		stepCount := int64(max(clock-keptStep, 0))
-		progress.SavedSteps -= stepCount
-		progress.RewoundSteps += stepCount
+	var stepCount int64
+	if run.hasBirths {
+		stepCount = run.subtractLivesAbove(keptStep, clocks, slots, progress)
 	}
+	for index := 0; !run.hasBirths && index < len(clocks); index++ {
+		stepCount += int64(max(clocks[index]-keptStep, 0))
+	}
+	progress.SavedSteps -= stepCount
+	progress.RewoundSteps += stepCount
 	if progress.GetIdleSteps()+progress.GetReusedSteps()+progress.GetSkippedSteps() == 0 {
 		return nil
 	}
@@ -64,7 +68,7 @@ func (run *run) subtractStepsAbove(
 	return iterateRange(database, run.makeCoveringRange(keptStep+1, progress), func(iterator *pebble.Iterator) error {
 		first, spanLength := decodeRecordKey(iterator.Key()), decodeSpanLength(iterator.Key())
 		switch {
-		case first.Step > clocks[run.getLocalIndex(first.Agent)]:
+		case run.getLocalIndex(first.Agent) >= len(clocks) || first.Step > clocks[run.getLocalIndex(first.Agent)]:
 		case spanLength > 0:
 			idleCount := int64(countSpanStepsAbove(first.Step, spanLength, keptStep))
 			progress.IdleSteps -= idleCount

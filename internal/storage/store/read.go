@@ -58,9 +58,24 @@ func (store *Store) visitAgentIDs(run *run, visit func(*pb.AgentIDs) error) erro
 
 // GetRecord returns the encoding of one resolved record.
 func (store *Store) GetRecord(uid world.RunUID, step world.AgentStep) (encoded []byte, err error) {
+	return store.GetRecordOfLife(uid, step, noStep)
+}
+
+// GetRecordOfLife is GetRecord, and also serves a run with births. There it selects the agent that began at firstStep,
+// and returns no record if that agent does not exist at step.
+func (store *Store) GetRecordOfLife(
+	uid world.RunUID, step world.AgentStep, firstStep world.Step,
+) (encoded []byte, err error) {
 	err = store.useRunWithClocks(uid, func(run *run) error {
-		err = store.callLocked(func() error { return run.checkRecordSaved(step) })
-		if err == nil {
+		exists := true
+		err = store.callLocked(func() (err error) {
+			if run.hasBirths {
+				exists, err = run.checkLife(step, firstStep)
+				return err
+			}
+			return run.checkRecordSaved(step)
+		})
+		if err == nil && exists {
 			encoded, err = store.readRecord(run, step)
 		}
 		return err
@@ -79,6 +94,9 @@ func (run *run) checkRecordSaved(step world.AgentStep) error {
 func (store *Store) readRecord(run *run, step world.AgentStep) ([]byte, error) {
 	scan := store.newScan(run, ScanRequest{FirstStep: step.Step, LastStep: step.Step})
 	scan.isPointRead = true
+	if run.hasBirths {
+		scan.agentCount = int64(run.getLocalIndex(step.Agent) + 1)
+	}
 	ordinal := scan.getOrdinal(step)
 	segment := scan.readSegment(ordinal, ordinal+1, 0)
 	return segment.chunk, segment.err

@@ -72,6 +72,7 @@ func (resolution *resolution) addRecord(record *world.Record) error {
 	added.Public.Bytes, added.Output = resolution.copyBytes(record.Public.Bytes), resolution.copyBytes(record.Output)
 	added.Idle.Path, added.Usage = resolution.copyBytes(record.Idle.Path), slices.Clone(record.Usage)
 	added.Attributes, added.Send = resolution.copyBytes(record.Attributes), resolution.copyBytes(record.Send)
+	added.ID, added.Parent = resolution.copyBytes(record.ID), resolution.copyBytes(record.Parent)
 	added.ReusedFrom, added.PrivateDelta = resolution.copyBytes(record.ReusedFrom), world.Delta{}
 	added.Error = resolution.copyBytes(record.Error)
 	return resolution.checkHeldBytes()
@@ -102,7 +103,8 @@ func (resolution *resolution) readSpans(reader *recordReader) error {
 		record := &resolution.records[index].Record
 		resolution.shapeRecord(span, record.Step)
 		*record = *span
-		record.Idle.Path, record.Usage = resolution.copyBytes(span.Idle.Path), nil
+		record.Idle.Path, record.ID, record.Usage = resolution.copyBytes(span.Idle.Path), resolution.copyBytes(span.ID),
+			nil
 		return noStep, nil
 	})
 }

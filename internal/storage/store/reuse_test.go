@@ -41,7 +41,7 @@ func TestProgressUpToAStepIgnoresRecordsThatAreSavedDuringTheRead(t *testing.T) 
 	applyCommands(t, store, makeSave(testUID, records[4:]...))
 	require.NoError(t, store.Flush())
 	require.NoError(t, store.useRun(testUID, func(run *run) error {
-		return run.subtractStepsAbove(store.database, 2, []world.Step{3}, progress)
+		return run.subtractStepsAbove(store.database, 2, []world.Step{3}, nil, progress)
 	}))
 	require.Equal(t, []int64{2, 2}, []int64{progress.GetSavedSteps(), progress.GetReusedSteps()})
 }

@@ -32,11 +32,16 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		if err := update.cutSpans(abandoned, keptStep, stored.GetProgress()); err != nil {
 			return err
 		}
-		err := abandoned.subtractStepsAbove(update.store.database, keptStep, table.clocks, stored.GetProgress())
+		err := abandoned.subtractStepsAbove(update.store.database, keptStep, table.clocks, table.slots,
+			stored.GetProgress())
 		if err != nil {
 			return err
 		}
-		table.rewindClocks(keptStep)
+		if abandoned.hasBirths {
+			table.rewindLives(abandoned.layout, keptStep)
+		} else {
+			table.rewindClocks(keptStep)
+		}
 
 		run := newRun(update.store.config, stored, appendGeneration(abandoned.pending.lineage, generation))
 		run.setClocks(*table)
@@ -47,7 +52,7 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		if err != nil {
 			return err
 		}
-		return update.deleteRanges(run.uid, append(messageRanges,
+		return update.deleteRanges(run.uid, append(messageRanges, makeRangeAbove(prefixLife, run.uid, keptStep),
 			makeRangeAbove(prefixRecord, run.uid, keptStep), makeRangeAbove(prefixSummary, run.uid, keptStep))...)
 	})
 }

@@ -38,6 +38,7 @@ type run struct {
 	pending struct {
 		fence
 		table        clockTable
+		reuse        reusePermit
 		digests      openDigests
 		savedSteps   int64
 		idleSteps    int64
@@ -56,6 +57,7 @@ type run struct {
 		progress *pb.Progress
 		// clocks is nil until they are loaded.
 		clocks []world.Step
+		slots  []slot
 	}
 	// fenceChanged is closed and replaced when the generation or the seal may have changed.
 	fenceChanged  chan struct{}
@@ -69,6 +71,7 @@ func newRun(config Config, stored *pb.StoredRun, lineage *pb.Lineage) *run {
 		layout: layout{
 			shard: config.Shard, shardCount: config.ShardCount, agentCount: int(definition.GetAgentCount()),
 			firstStep: world.Step(definition.GetFirstStep()), lastStep: world.Step(definition.GetLastStep()),
+			hasBirths: definition.GetHasBirths(),
 		},
 		uid: world.RunUID(definition.GetRunUid()), definition: definition,
 		rewindGeneration: stored.GetRewindGeneration(), rewoundSteps: progress.GetRewoundSteps(),
@@ -82,6 +85,7 @@ func newRun(config Config, stored *pb.StoredRun, lineage *pb.Lineage) *run {
 	run.pending.savedSteps, run.pending.usage = progress.GetSavedSteps(), map[string]float64{}
 	run.pending.idleSteps, run.pending.reusedSteps = progress.GetIdleSteps(), progress.GetReusedSteps()
 	run.pending.skippedSteps = progress.GetSkippedSteps()
+	run.pending.reuse = reusePermit{stored.GetReuseGeneration(), world.Step(stored.GetReuseStep())}
 	maps.Copy(run.pending.usage, progress.GetUsage())
 	run.published.fence, run.published.progress = run.pending.fence, progress
 	return run
@@ -91,7 +95,7 @@ func newRun(config Config, stored *pb.StoredRun, lineage *pb.Lineage) *run {
 func (run *run) acceptRecord(record *world.Record) bool {
 	pending, last := &run.pending, record.GetLastStep()
 	if !run.hasAgent(record.Agent) || !run.hasStep(last) || record.ValidateStored(run.firstStep) != nil ||
-		record.ValidateSections(run.agentCount) != nil ||
+		record.ValidateSections(run.agentCount) != nil || (record.ID != nil) != run.hasBirths ||
 		!pending.table.advanceClock(run.getLocalIndex(record.Agent), record.Step, last) {
 		return false
 	}
@@ -123,10 +127,12 @@ func (run *run) buildStoredRun() *pb.StoredRun {
 	return &pb.StoredRun{
 		Definition: run.definition, OpenTerm: pending.openTerm, RewindGeneration: run.rewindGeneration,
 		DiscardedSteps: run.discardedSteps,
+		ReuseStep:      int32(pending.reuse.step), ReuseGeneration: pending.reuse.generation,
 		Progress: &pb.Progress{
 			MinStep: int32(pending.table.lowest), MaxStep: int32(pending.table.highest), IdleSteps: pending.idleSteps,
 			SavedSteps: pending.savedSteps, RewoundSteps: run.rewoundSteps, Usage: maps.Clone(pending.usage),
 			ReusedSteps: pending.reusedSteps, SkippedSteps: pending.skippedSteps,
+			BirthCount: pending.table.birthCount, RemovalCount: pending.table.removalCount,
 		},
 	}
 }
@@ -136,6 +142,9 @@ func (run *run) publishBatch(progress *pb.Progress) {
 	pending, published := &run.pending, &run.published
 	for subscription := range run.subscriptions {
 		subscription.enqueueSummaries(pending.summaries)
+	}
+	if run.hasBirths {
+		run.publishLives(progress)
 	}
 	for _, last := range pending.steps {
 		clock := &published.clocks[run.getLocalIndex(last.Agent)]
@@ -161,6 +170,7 @@ func (run *run) buildProgress(appliedTerm uint64) *pb.Progress {
 	return &pb.Progress{
 		MinStep: progress.GetMinStep(), MaxStep: progress.GetMaxStep(), IdleSteps: progress.GetIdleSteps(),
 		SavedSteps: progress.GetSavedSteps(), RewoundSteps: run.rewoundSteps, Usage: progress.GetUsage(),
+		BirthCount: progress.GetBirthCount(), RemovalCount: progress.GetRemovalCount(),
 		Generation: run.published.getGeneration(), Sealed: run.published.isSealed(appliedTerm),
 		ReusedSteps: progress.GetReusedSteps(), ReopeningNumber: run.published.getLast().GetReopeningNumber(),
 		RewindGeneration: run.rewindGeneration,
@@ -181,6 +191,8 @@ func (run *run) checkSaved(step world.AgentStep) error {
 	case step.Agent == AllAgents:
 	case !run.hasAgent(step.Agent):
 		return newArgumentError("shard %d does not store agent %d", run.shard, step.Agent)
+	case run.published.clocks != nil && run.getLocalIndex(step.Agent) >= len(run.published.clocks):
+		return ErrNotSaved // A birth may add the index.
 	case run.published.clocks != nil:
 		clock = run.published.clocks[run.getLocalIndex(step.Agent)]
 	}

@@ -98,7 +98,8 @@ func (store *Store) unpinRun(entry *runEntry) {
 	defer store.mutex.Unlock()
 	entry.pinCount--
 	entry.isRecentlyUsed = true
-	if run := entry.run; entry.pinCount == 0 && (run == nil || run.published.clocks == nil || run.hasAllSteps()) {
+	if run := entry.run; entry.pinCount == 0 && (run == nil || run.published.clocks == nil ||
+		run.hasAllSteps() && !run.hasBirths) {
 		delete(store.runs, entry.uid)
 	}
 }
@@ -131,7 +132,7 @@ func (store *Store) useRunWithClocks(uid world.RunUID, use func(*run) error) err
 		store.mutex.Lock()
 		progress := run.published.progress
 		store.mutex.Unlock()
-		if progress.GetMinStep() < progress.GetMaxStep() {
+		if progress.GetMinStep() < progress.GetMaxStep() || run.hasBirths {
 			if err := store.loadClocks(run); err != nil {
 				return err
 			}
@@ -168,6 +169,9 @@ func (store *Store) readVerifiedClocks(run *run) (clockTable, error) {
 	if err := store.verifyKeyCounts(run.makeCoveringRange(world.Step(progress.GetMinStep())+1, progress)); err != nil {
 		return clockTable{}, err
 	}
+	if run.hasBirths {
+		return store.readLives(run)
+	}
 	return run.readClocks(store.database)
 }
 
@@ -199,5 +203,6 @@ func (run *run) makeCoveringRange(step world.Step, progress *pb.Progress) pebble
 
 func (run *run) setClocks(table clockTable) {
 	run.pending.table, run.published.clocks = table, slices.Clone(table.clocks)
+	run.published.slots = slices.Clone(table.slots)
 	run.clocksLoad.isDone.Store(true)
 }

@@ -218,8 +218,11 @@ func (s *salvager) isOwnKey(section section, page *pb.Page, key []byte) (bool, e
 		return true, nil
 	}
 	step := decodeRecordKey(key)
-	if key[0] == prefixMessage {
+	switch key[0] {
+	case prefixMessage:
 		step = decodeMessageKey(key).AgentStep
+	case prefixLife:
+		step = decodeLifeKey(key)
 	}
 	if step.Step > world.Step(run.published.progress.GetMinStep()) && run.published.clocks == nil {
 		if err := s.loadClocks(run); err != nil {

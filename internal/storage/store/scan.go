@@ -42,6 +42,8 @@ type scan struct {
 	clocks []world.Step
 	// knownClocks, unless empty, excludes each agent's steps up to FirstStep plus its byte.
 	knownClocks []byte
+	// slots, if not nil, excludes the steps at which an index has no agent.
+	slots []slot
 }
 
 // Scan passes the selected records to send. Each batch carries the opening at the scan's start, which identifies the
@@ -52,6 +54,11 @@ func (store *Store) Scan(uid world.RunUID, request ScanRequest, send func(*pb.Re
 		useRun = store.useRunWithClocks
 	}
 	return useRun(uid, func(run *run) error {
+		if run.hasBirths {
+			if err := store.loadClocks(run); err != nil {
+				return err
+			}
+		}
 		scan := store.newScan(run, request)
 		if err := cmp.Or(run.validateSteps(request.FirstStep, request.LastStep), scan.selectAgents()); err != nil {
 			return err
@@ -71,6 +78,7 @@ func (store *Store) Scan(uid world.RunUID, request ScanRequest, send func(*pb.Re
 					lastWriter = generation.ComputeBranchID(int32(request.LastStep))
 				}
 			}
+			scan.copyLives()
 			if !request.AllowUnsaved {
 				return run.checkSaved(world.AgentStep{Agent: AllAgents, Step: request.LastStep})
 			}
@@ -104,10 +112,10 @@ func (scan *scan) selectAgents() error {
 		return nil
 	}
 	scan.agents = []world.AgentIndex{}
-	previous := world.AgentIndex(-1)
+	previous, limit := world.AgentIndex(-1), scan.run.getIndexLimit()
 	for _, agent := range scan.Agents {
-		if agent <= previous || int(agent) >= scan.run.agentCount {
-			return newArgumentError("agent %d is out of order or outside 0 to %d", agent, scan.run.agentCount-1)
+		if agent <= previous || int(agent) >= limit {
+			return newArgumentError("agent %d is out of order or outside 0 to %d", agent, limit-1)
 		}
 		previous = agent
 		if scan.run.hasAgent(agent) {
@@ -132,7 +140,10 @@ func (scan *scan) getStepRange(agent world.AgentIndex) (first, last world.Step) 
 		last = min(last, scan.clocks[scan.run.getLocalIndex(agent)])
 	}
 	if len(scan.knownClocks) > 0 {
-		first += world.Step(scan.knownClocks[scan.run.getLocalIndex(agent)]) + 1
+		first++
+		if index := scan.run.getLocalIndex(agent); index < len(scan.knownClocks) { // Births add indexes.
+			first += world.Step(scan.knownClocks[index])
+		}
 	}
 	return first, last
 }
@@ -148,7 +159,7 @@ func (scan *scan) canUseSummaries() bool {
 
 // getOrdinal returns the ordinal of the first selected step from key on, counting from step 0.
 func (scan *scan) getOrdinal(key world.AgentStep) int64 {
-	rank := scan.run.countLocalAgents(min(max(int(key.Agent), 0), scan.run.agentCount))
+	rank := min(scan.run.countLocalAgents(max(int(key.Agent), 0)), int(scan.agentCount))
 	if scan.agents != nil {
 		rank, _ = slices.BinarySearch(scan.agents, key.Agent)
 	}
@@ -167,8 +178,12 @@ func (scan *scan) getKey(ordinal int64) world.AgentStep {
 // countSteps returns the number of steps that the scan covers without ResumeAt.
 func (scan *scan) countSteps() (count int64) {
 	for rank := range scan.agentCount {
-		first, last := scan.getStepRange(scan.getKey(rank).Agent)
-		count += int64(max(last-first+1, 0))
+		agent := scan.getKey(rank).Agent
+		if first, last := scan.getStepRange(agent); scan.slots != nil {
+			count += scan.slots[scan.run.getLocalIndex(agent)].countSteps(first, last)
+		} else {
+			count += int64(max(last-first+1, 0))
+		}
 	}
 	return count
 }

@@ -51,7 +51,7 @@ func (segment *segment) fillChunk(reader *recordReader) error {
 		first, last := segment.getStepRange(key.Agent)
 		// At such a step the scan has only the records that are stored under it, and no part of an earlier span.
 		isSparse := segment.AsStored && key.Step > max(first, segment.FirstStep+1)
-		if key.Step < first || key.Step > last ||
+		if key.Step < first || key.Step > last || !segment.hasAgentAt(key) ||
 			isSparse && coveredSteps != nil && key.Step <= coveredSteps[ordinal%segment.agentCount] {
 			continue
 		}

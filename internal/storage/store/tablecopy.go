@@ -102,6 +102,9 @@ func (store *Store) listChangingRanges(database *pebble.DB) ([]pebble.KeyRange, 
 			run := newRun(store.config, stored, nil)
 			records := run.makeCoveringRange(world.Step(progress.GetMinStep())+1, progress)
 			ranges = append(ranges, records, makeDigestRange(records))
+			if lives := makeRunRange(prefixLife, run.uid); run.hasBirths {
+				ranges = append(ranges, lives, makeDigestRange(lives))
+			}
 		}
 		return err
 	})

@@ -51,6 +51,8 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 		if store.config.Shard != 0 {
 			return newArgumentError("shard %d stores no catalog, roster or cluster map", store.config.Shard)
 		}
+	case *pb.Command_PutReuseStep:
+		return validateGeneration(&pb.Generation{Id: kind.PutReuseStep.GetGeneration()})
 	case *pb.Command_PutReopenings:
 		return validateGeneration(&pb.Generation{Id: kind.PutReopenings.GetGeneration()})
 	case *pb.Command_DropRun, *pb.Command_SumDigests, *pb.Command_ConfirmDigests:
@@ -112,6 +114,11 @@ func (store *Store) validateBatch(batch *pb.RecordBatch) error {
 	if err == nil {
 		err = decodeRecords(batch.GetRecords(), func(record *world.Record, _ []byte) error {
 			return layout.validateRecord(record)
+		})
+	}
+	if err == nil && layout.hasBirths {
+		err = decodeFamilies(batch.GetRecords(), func(parent *world.Record, _ []byte, children []world.Record) error {
+			return layout.validateChildren(parent, children)
 		})
 	}
 	if errors.Is(err, world.ErrMalformedRecord) {

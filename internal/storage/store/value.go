@@ -75,7 +75,7 @@ func isLegacyValue(key, value []byte) bool {
 		var record world.Record
 		remaining, err := world.DecodeRecord(value, &record)
 		return err == nil && len(remaining) == 0 && isRecordKey(key) && record.AgentStep == decodeRecordKey(key)
-	case prefixDigest, prefixRecordDigest, prefixSummaryDigest, prefixMessageDigest:
+	case prefixDigest, prefixRecordDigest, prefixSummaryDigest, prefixMessageDigest, prefixLife, prefixLifeDigest:
 		return false
 	case prefixMessage:
 		return len(value) == 0 || json.Valid(value)

@@ -11,6 +11,7 @@ import (
 type waiter struct {
 	saved       chan struct{}
 	callerCount int
+	isWoken     bool
 }
 
 // WaitForStep returns nil once step is saved, or ErrNotSaved if ctx ends first.
@@ -26,12 +27,15 @@ func (store *Store) WaitForStep(ctx context.Context, uid world.RunUID, step worl
 	})
 }
 
-// addWaiter returns no waiter if step is saved or invalid.
+// addWaiter returns no waiter if step is saved or invalid, or its agent is removed.
 func (store *Store) addWaiter(run *run, step world.AgentStep) (*waiter, error) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	if err := run.checkSaved(step); !errors.Is(err, ErrNotSaved) {
 		return nil, err
+	}
+	if run.isVacant(step.Agent) {
+		return nil, nil
 	}
 	if run.waiters[step] == nil {
 		run.waiters[step] = &waiter{saved: make(chan struct{})}
@@ -50,7 +54,8 @@ func (store *Store) removeWaiter(run *run, step world.AgentStep) {
 }
 
 func (run *run) wakeWaiter(step world.AgentStep) {
-	if waiter := run.waiters[step]; waiter != nil {
+	if waiter := run.waiters[step]; waiter != nil && !waiter.isWoken {
+		waiter.isWoken = true
 		close(waiter.saved)
 	}
 }

@@ -17,6 +17,8 @@ type writeQueue struct {
 	records [][]byte
 	// messages has the index entries of records.
 	messages []queuedMessage
+	// lives has their entries of the registry.
+	lives []pageEntry
 	// digests has the latest digest of each bucket that the records change.
 	digests digestTable
 }
@@ -35,6 +37,9 @@ func (queue *writeQueue) addRecord(uid world.RunUID, record *world.Record, encod
 	queue.order = append(queue.order, queuedRecord{uid, key, int32(len(queue.records)), record.IdleStepCount})
 	queue.records = append(queue.records, encoded)
 	queue.addMessages(uid, record)
+	if entry := buildLifeEntry(uid, record); entry.key != nil {
+		queue.lives = append(queue.lives, entry)
+	}
 }
 
 // takeRecords empties source.
@@ -44,7 +49,7 @@ func (queue *writeQueue) takeRecords(source *writeQueue) {
 		queue.order = append(queue.order, queued)
 	}
 	queue.records = append(queue.records, source.records...)
-	queue.messages = append(queue.messages, source.messages...)
+	queue.messages, queue.lives = append(queue.messages, source.messages...), append(queue.lives, source.lives...)
 	maps.Copy(queue.digests, source.digests)
 	clear(source.digests)
 	source.clearRecords()
@@ -66,6 +71,11 @@ func (queue *writeQueue) flushRecords(batch *pebble.Batch) error {
 			return err
 		}
 	}
+	for _, entry := range queue.lives {
+		if err := writeValue(batch, entry.key, entry.value); err != nil {
+			return err
+		}
+	}
 	defer queue.clearRecords()
 	return queue.flushMessages(batch)
 }
@@ -73,5 +83,6 @@ func (queue *writeQueue) flushRecords(batch *pebble.Batch) error {
 func (queue *writeQueue) clearRecords() {
 	clear(queue.records)
 	clear(queue.messages)
+	queue.lives = nil
 	queue.order, queue.records, queue.messages = queue.order[:0], queue.records[:0], queue.messages[:0]
 }
