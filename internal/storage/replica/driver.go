@@ -177,6 +177,7 @@ func (g *Group[M]) runTasks(ctx context.Context, tasks []consensus.Task) error {
 		case consensus.InstallCheckpoint:
 			g.recordDamage(g.GetDamage())
 			err = g.machines.installFetched()
+			g.events.push(g.updateDamaged)
 		case consensus.DiscardCheckpoint:
 			err = g.machines.discardFetched()
 			g.events.push(g.updateDamaged)

@@ -66,7 +66,10 @@ func (table digestTable) flushDigests(batch *pebble.Batch) error {
 	defer clear(table)
 	var buffer [messageKeyBytes]byte
 	for _, bucket := range slices.SortedFunc(maps.Keys(table), func(a, b bucketID) int {
-		return cmp.Or(cmp.Compare(a.uid, b.uid), cmp.Compare(a.kind, b.kind), cmp.Compare(a.step, b.step))
+		if a.uid != b.uid {
+			return cmp.Compare(a.uid, b.uid)
+		}
+		return cmp.Compare(int64(a.kind)<<32|int64(a.step), int64(b.kind)<<32|int64(b.step))
 	}) {
 		if err := writeDigest(batch, bucket.appendDigestKey(buffer[:0]), table[bucket]); err != nil {
 			return err
