@@ -140,7 +140,7 @@ func TestMatrix(t *testing.T) {
 	t.Parallel()
 	matrix := slices.Concat(manyWorkerCases, reportCases, listRemoteCases(), targetedFaults, listIdleCases(),
 		scriptedCases, pauseStepRollbackCases, unusableHistoryCases, putBackCases, splitCases, relayCases)
-	for faultIndex, injected := range generalFaults {
+	for faultIndex, injected := range slices.Backward(generalFaults) { // The first ones are the shortest.
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}
 	if os.Getenv(fullCheckVariable) == "exhaustive" {
@@ -150,10 +150,11 @@ func TestMatrix(t *testing.T) {
 }
 
 func runCases(t *testing.T, cases []targetedFault) {
+	var group caseGroup
+	defer group.Wait()
 	for _, row := range cases {
 		for _, selected := range row.settings {
-			t.Run(selected.String()+"-"+row.name, func(t *testing.T) {
-				t.Parallel()
+			group.startCase(t, selected.String()+"-"+row.name, func(t *testing.T) {
 				runFault(t, row.fault, selected)
 			})
 		}

@@ -104,6 +104,8 @@ func throttleDuring(h *harness, action func(), servers ...*cluster.Process) {
 func TestStarvedServersEndNoSession(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
+	getCaseSemaphore() <- struct{}{}
+	t.Cleanup(func() { <-getCaseSemaphore() })
 	h := startHarness(t, getPlaza(oneOnThree), withManyWorkers)
 	countEndedSessions := func() int { return strings.Count(h.Workers[0].ReadLog(), "WARN session ended") }
 	initialCount := countEndedSessions()

@@ -150,9 +150,10 @@ func (original fault) replaceBinary(planted *binary) fault {
 func TestPlantedBugsAreCaught(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
+	var group caseGroup
+	defer group.Wait()
 	for _, bug := range plantedBugs {
-		t.Run(bug.binary.name+"-"+bug.fault, func(t *testing.T) {
-			t.Parallel()
+		group.startCase(t, bug.binary.name+"-"+bug.fault, func(t *testing.T) {
 			// The bug may also stall the case or crash a process. Only the check of the history counts.
 			injected := findFault(bug.fault).replaceBinary(bug.binary)
 			h, _ := recordFailures(t, bug.setting, injected.options, injected.inject)

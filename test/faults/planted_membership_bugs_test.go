@@ -91,9 +91,10 @@ func TestPlantedPlacementBugsAreCaught(t *testing.T) { requireFailingCases(t, me
 func requireFailingCases(t *testing.T, bugs []caseBug) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
+	var group caseGroup
+	defer group.Wait()
 	for _, bug := range bugs {
-		t.Run(bug.binary.name, func(t *testing.T) {
-			t.Parallel()
+		group.startCase(t, bug.binary.name, func(t *testing.T) {
 			injected := findFault(bug.fault).replaceBinary(bug.binary)
 			_, recorder := recordFailures(t, getPlaza(bug.layout), injected.options, func(h *harness) {
 				injected.inject(h)

@@ -84,9 +84,10 @@ func TestSelectedFaultsWithRegions(t *testing.T) {
 func TestFaultsWithRegions(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
+	var group caseGroup
+	defer group.Wait()
 	for _, row := range regionCases {
-		t.Run(row.name, func(t *testing.T) {
-			t.Parallel()
+		group.startCase(t, row.name, func(t *testing.T) {
 			runRegionFault(t, row.fault, row.setting)
 		})
 	}

@@ -11,6 +11,8 @@ import (
 func TestFaultsWithSmallTiles(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
+	var group caseGroup
+	defer group.Wait()
 	for name, selected := range map[string]setting{
 		"kill_leader":                 getPlaza(threeOnThree),
 		"isolate_leader":              getSpeculativePlaza(threeOnThree),
@@ -22,8 +24,7 @@ func TestFaultsWithSmallTiles(t *testing.T) {
 		injected := findFault(name)
 		injected.options.tuning.Coordinator.HasSmallTiles = true
 		injected.options.hasIdlePeriods = selected.topology == threeOnThree
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		group.startCase(t, name, func(t *testing.T) {
 			runFault(t, injected, selected)
 		})
 	}
