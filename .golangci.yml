@@ -28,12 +28,21 @@ linters:
             - {pkg: net/http, desc: *pure}
             - {pkg: os, desc: *pure}
             - {pkg: sync, desc: *pure}
+            - {pkg: golang.org/x/sync, desc: *pure}
             - {pkg: outstep/internal/contexts, desc: *pure}
             - {pkg: outstep/internal/filelimit, desc: *pure}
             - {pkg: outstep/internal/forkjoin, desc: *pure}
             - {pkg: outstep/internal/logbuffer, desc: *pure}
             - {pkg: outstep/internal/rpc, desc: *pure}
             - {pkg: outstep/internal/watchedfile, desc: *pure}
+        # These are the Makefile's SEQUENTIAL_PACKAGES, tests included.
+        sequential:
+          files: ["**/internal/schedule/{admission,budget,catalog,dispatch,numeric,order,routing}/*.go"]
+          deny:
+            - {pkg: sync, desc: &sequential "make race skips this package, so its tests start no goroutine"}
+            - {pkg: golang.org/x/sync, desc: *sequential}
+            - {pkg: outstep/internal/forkjoin, desc: *sequential}
+            - {pkg: outstep/test/fixtures/executors, desc: *sequential}
         world:
           list-mode: lax
           files: ["**/internal/world/**", "**/internal/pb/**", "!$test"]

@@ -1,6 +1,6 @@
 # CONTRIBUTING.md describes these tasks.
-.PHONY: build test test-long test-python race lint lint-python generate check-generated alerts llama faults simulate \
-	planted-bugs worker-memory
+.PHONY: build test test-long test-python race lint lint-python generate check-generated alerts llama faults \
+	fault-binaries simulate planted-bugs worker-memory
 
 SEED_COUNT ?= 100000
 
@@ -18,17 +18,19 @@ test-python:
 	python3 -m pytest -q
 	OUTSTEP_PIP=1 go test ./test/e2e -run Python -count 1
 
-# -short only lowers the number of seeds and cases. The fault cases run separately built binaries,
-# in which the detector would see nothing.
-RACE_TEST = env OUTSTEP_LONG_TESTS=1 go test -race -short -timeout 30m -skip TestSelectedFaults
-# These packages use every core and no real time. At normal priority they starve the clusters of the others.
-VIRTUAL_TIME_PATTERN = /(schedule/|analysis/(planner|workload)|test/(admission|simulation))
-race:
-	nice -n 19 $(RACE_TEST) $$(go list ./... | grep -E '$(VIRTUAL_TIME_PATTERN)') & \
-	$(RACE_TEST) $$(go list ./... | grep -Ev '$(VIRTUAL_TIME_PATTERN)'); status=$$?; wait $$! && exit $$status
+# "make lint" allows no goroutine in these packages or their tests, so the race detector could find nothing there.
+SEQUENTIAL_PACKAGES = $(addprefix internal/schedule/,admission budget catalog dispatch numeric order routing)
 
+# -short only lowers the number of seeds and cases. The fault cases run separately built binaries,
+# in which the detector would see nothing. The longest packages, which are under test/, start first.
+race:
+	OUTSTEP_LONG_TESTS=1 go test -race -short -vet=off -timeout 30m -skip TestSelectedFaults \
+		$$(go list ./test/... ./internal/storage/... ./... | grep -vx $(addprefix -e outstep/,$(SEQUENTIAL_PACKAGES)))
+
+# No linter of golangci-lint can forbid the go statement.
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run --allow-parallel-runners ./...
+	! grep -nE '(^|[{;])\s*go [[:alnum:]_.(]+\(' $(addsuffix /*.go,$(SEQUENTIAL_PACKAGES))
 
 lint-python:
 	ruff check .
@@ -52,11 +54,15 @@ llama:
 	directory=$$(tools/llama/install) && OUTSTEP_LLAMA=$$directory go test ./test/e2e -run LlamaServer -count 1 -v
 
 # A case is up to six servers with their workers and proxies, and gets two cores.
-# The matrix takes about 15 minutes on 32 cores. The timeout leaves room for builds and slow disks.
+# The matrix takes about 13 minutes on 32 cores. The timeout leaves room for builds and slow disks.
 # TestSelectedFaults belongs to "make test-long". Its cases would run before the matrix, on a few cores.
 faults:
 	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -skip TestSelectedFaults \
 		-timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
+
+# With OUTSTEP_FAULTS_BINARIES, "make faults" then builds nothing.
+fault-binaries:
+	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -run TestBinariesBuild -timeout 0
 
 simulate:
 	OUTSTEP_LONG_TESTS=1 go test ./test/simulation -run TestSeeds -timeout 0 -keep-going \

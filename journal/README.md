@@ -106,6 +106,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 
 - [fault-harness](fault-harness.md): checking the promises on real processes, and the bugs found.
 - [simulation](simulation.md): replayable faults in virtual time, and the bugs found.
+- [ci-time](ci-time.md): where CI's time goes, and which work may share cores.
 - [oracle-exemptions](oracle-exemptions.md): the faults that six exemptions in the tests had hidden.
 - [checking-idle-steps](checking-idle-steps.md): independent derivations of idle steps, and the bugs found.
 - [stub-town](stub-town.md): a workload that exposes wrong inputs and has computable bounds.
