@@ -411,7 +411,7 @@ paths:
         default: *error
   /v1/cluster/recover:
     post:
-      summary: Remove lost servers without a quorum, and discard the steps that only they held
+      summary: Continue each shard without a majority from its greatest surviving log, and remove the lost servers
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryRequest"}}}}
       responses:
         "200":
@@ -783,7 +783,7 @@ components:
     RecoveryRequest:
       type: object
       additionalProperties: false
-      required: [lost, dry_run]
+      required: [dry_run]
       properties:
         lost: *integers
         dry_run: {type: boolean}
@@ -791,3 +791,5 @@ components:
       type: object
       properties:
         shards: *integers
+        sources: *integers
+        members: *integers

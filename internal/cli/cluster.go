@@ -63,8 +63,11 @@ func bindClusterFlags(
 }
 
 // bindServerIDs makes the arguments of command server ids, which commas may separate too.
-func bindServerIDs(command *cobra.Command, ids *[]uint64) {
-	command.Args = cobra.MatchAll(cobra.MinimumNArgs(1), func(_ *cobra.Command, arguments []string) error {
+func bindServerIDs(command *cobra.Command, ids *[]uint64, minCount int) {
+	command.Args = cobra.MatchAll(cobra.MinimumNArgs(minCount), func(_ *cobra.Command, arguments []string) error {
+		if len(arguments) == 0 {
+			return nil
+		}
 		for text := range strings.SplitSeq(strings.Join(arguments, ","), ",") {
 			id, err := parseServerID(text)
 			if err != nil {

@@ -26,7 +26,7 @@ Runs continue, and a server may be down. A removed server exits, and its id cann
 Ctrl-C ends only the wait. To cancel the decommission, add the server again.`,
 	}
 	var ids []uint64
-	bindServerIDs(command, &ids)
+	bindServerIDs(command, &ids, 1)
 	skipsWait := command.Flags().Bool("no-wait", false, "return once the decommission has begun")
 	return bindCluster(command, func(ctx context.Context, cluster connection) error {
 		result, err := cluster.ChangeMembership(ctx, api.MembershipChange{DecommissionedIDs: ids})

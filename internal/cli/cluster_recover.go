@@ -3,58 +3,88 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"outstep/internal/contexts"
+	"outstep/internal/rpc/api"
 )
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover ID...",
-		Short: "Continue without a majority of servers that are lost for good",
-		Long: `Remove servers whose disks are lost for good, although shards have no majority without them.
+		Use:   "recover [ID...]",
+		Short: "Continue after a majority of a shard's data directories was lost for good",
+		Long: `Continue each shard that has no majority from the most complete replica that survives.
 
-Each such shard continues from the most complete replica that survives. Saved steps that only the lost
-servers held are discarded. If the servers can be started again, do that instead: it loses nothing.
-A replica does not count if cluster status reports that it has no usable record store. Its server keeps
-its files in a directory superseded-shard-*.
+Saved steps that this replica lacks are discarded. If the servers can be started on their own data directories, do
+that instead: it loses nothing. A replica does not count if cluster status reports that it has no usable record store.
 
-Every other server must be up. Without a terminal, --yes is required.`,
+The named servers are removed from the cluster. Every other server must be up, if only on an empty directory.
+Without a terminal, --yes is required.`,
 	}
 	var lostIDs []uint64
-	bindServerIDs(command, &lostIDs)
+	bindServerIDs(command, &lostIDs, 0)
 	confirm := addConfirmation(command)
-	isDryRun := command.Flags().Bool("dry-run", false, "only print which shards would be affected")
-	return bindCluster(command, func(ctx context.Context, cluster connection) error {
-		if isConfirmed, _ := command.Flags().GetBool("yes"); !isConfirmed && !*isDryRun && !isTerminal(os.Stdin) {
+	isDryRun := command.Flags().Bool("dry-run", false, "only print what a recovery would do")
+	return bindClusterOrDirectory(command, func(ctx context.Context, cluster connection) error {
+		isConfirmed, _ := command.Flags().GetBool("yes")
+		if !isConfirmed && !*isDryRun && !isTerminal(os.Stdin) {
 			return newInputError("a recovery can discard saved steps, so without a terminal it requires --yes")
 		}
 		stdout := command.OutOrStdout()
-		recovery, err := cluster.RecoverCluster(ctx, lostIDs, true)
-		if err != nil {
+		if !isConfirmed || *isDryRun {
+			preview, err := cluster.RecoverCluster(ctx, lostIDs, true)
+			if err != nil || !printRecovery(stdout, preview, lostIDs) || *isDryRun {
+				return err
+			}
+			if err := confirm(ctx, "Discard the saved steps that those replicas lack?"); err != nil {
+				return err
+			}
+		}
+		recovery, err := cluster.RecoverCluster(ctx, lostIDs, false)
+		if err != nil || !printRecovery(stdout, recovery, lostIDs) {
 			return err
 		}
-		if len(recovery.Shards) == 0 {
-			fmt.Fprintln(stdout, "Those servers are already removed. Nothing was changed.")
-			return nil
+		if len(lostIDs) > 0 {
+			fmt.Fprintln(stdout, "Removed the lost servers. Never start them again.")
+			command.PrintErrln("Next, restore the redundancy with outstep cluster add.")
 		}
-		fmt.Fprintf(stdout, "Lost servers: %s\nShards without a majority: %s\n",
-			formatIDs(lostIDs), formatIDs(recovery.Shards))
-		fmt.Fprintln(stdout, "A recovery removes those servers, and discards the saved steps that only they held.")
-		fmt.Fprintln(stdout, "If cluster status reports a server without a usable record store, "+
-			"that shard also loses the steps that its lagging replicas lack.")
-		if *isDryRun {
-			return nil
+		if !waitForLeaders(ctx, cluster) {
+			command.PrintErrln("Some shard has no leader yet. To follow that: outstep cluster status")
 		}
-		if err := confirm(ctx, "Remove them permanently?"); err != nil {
-			return err
-		}
-		if _, err := cluster.RecoverCluster(ctx, lostIDs, false); err != nil {
-			return err
-		}
-		fmt.Fprintln(stdout, "Removed the lost servers. Never start them again.")
-		command.PrintErrln("Next, restore the redundancy with outstep cluster add. " +
-			"A run that pauses for lost steps needs outstep rewind.")
+		command.PrintErrln("A run that pauses for lost steps needs outstep rewind.")
 		return nil
 	})
+}
+
+func printRecovery(output io.Writer, recovery *api.Recovery, lostIDs []uint64) (isNeeded bool) {
+	if len(recovery.Shards) == 0 {
+		fmt.Fprintln(output, "Every shard has a leader. Nothing was changed.")
+		return false
+	}
+	fmt.Fprintf(output, "Lost servers: %s\nShards without a majority: %s\n",
+		formatIDs(lostIDs), formatIDs(recovery.Shards))
+	for index, shard := range recovery.Shards {
+		if sourceID := recovery.SourceIDs[index]; sourceID != 0 {
+			fmt.Fprintf(output, "Shard %d continues from the replica on server %d.\n", shard, sourceID)
+		}
+	}
+	fmt.Fprintf(output, "Members afterwards: %s\n", formatIDs(recovery.MemberIDs))
+	return true
+}
+
+// waitForLeaders keeps the servers of a data directory running, since a restart would cancel the recovery.
+func waitForLeaders(ctx context.Context, cluster connection) bool {
+	for deadline := time.Now().Add(cluster.Timeout); time.Now().Before(deadline); {
+		if health, err := cluster.GetClusterHealth(ctx); err == nil && health.Status != api.HealthUnavailable {
+			return true
+		}
+		if !contexts.Sleep(ctx, healthPollInterval) {
+			break
+		}
+	}
+	return false
 }

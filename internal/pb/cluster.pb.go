@@ -369,6 +369,8 @@ type ShardPlacement struct {
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The previous nodes that are being replaced because they are down.
 	FailedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=failed_node_ids,json=failedNodeIds,proto3" json:"failed_node_ids,omitempty"`
+	// The NodeReport.boot_id of the server from whose log the latest recovery continues this shard, or 0.
+	SourceBootId  uint64 `protobuf:"fixed64,5,opt,name=source_boot_id,json=sourceBootId,proto3" json:"source_boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +431,13 @@ func (x *ShardPlacement) GetFailedNodeIds() []uint64 {
 		return x.FailedNodeIds
 	}
 	return nil
+}
+
+func (x *ShardPlacement) GetSourceBootId() uint64 {
+	if x != nil {
+		return x.SourceBootId
+	}
+	return 0
 }
 
 // MembershipChange is an operator's request. Repeating it changes nothing.
@@ -558,7 +567,7 @@ func (x *InitResponse) GetMap() *ClusterMap {
 
 type RecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Servers whose disks are gone for good. They become removed.
+	// Servers whose disks are gone for good. They become removed. May be empty.
 	LostIds       []uint64 `protobuf:"varint,1,rep,packed,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
 	DryRun        bool     `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -611,8 +620,12 @@ func (x *RecoveryRequest) GetDryRun() bool {
 
 type RecoveryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shards that have lost their majority. Each continues from its greatest surviving log.
-	Shards        []int32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The shards that have lost their majority. Ascending.
+	Shards []int32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// Parallel to shards: the server with the greatest surviving log, or 0 for a shard that has never existed.
+	SourceIds []uint64 `protobuf:"varint,2,rep,packed,name=source_ids,json=sourceIds,proto3" json:"source_ids,omitempty"`
+	// The servers that the cluster has afterwards. Ascending.
+	MemberIds     []uint64 `protobuf:"varint,3,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +663,20 @@ func (*RecoveryResponse) Descriptor() ([]byte, []int) {
 func (x *RecoveryResponse) GetShards() []int32 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *RecoveryResponse) GetSourceIds() []uint64 {
+	if x != nil {
+		return x.SourceIds
+	}
+	return nil
+}
+
+func (x *RecoveryResponse) GetMemberIds() []uint64 {
+	if x != nil {
+		return x.MemberIds
 	}
 	return nil
 }
@@ -999,12 +1026,13 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.outstep.v1.ServerStateR\x05state\x12)\n" +
 	"\x10reported_address\x18\x05 \x01(\tR\x0freportedAddress\x12,\n" +
 	"\x12may_serve_original\x18\x06 \x01(\bR\x10mayServeOriginal\x12)\n" +
-	"\x10recovery_address\x18\a \x01(\tR\x0frecoveryAddress\"\x99\x01\n" +
+	"\x10recovery_address\x18\a \x01(\tR\x0frecoveryAddress\"\xbf\x01\n" +
 	"\x0eShardPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12*\n" +
 	"\x11previous_node_ids\x18\x02 \x03(\x04R\x0fpreviousNodeIds\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12&\n" +
-	"\x0ffailed_node_ids\x18\x04 \x03(\x04R\rfailedNodeIds\"\xf5\x01\n" +
+	"\x0ffailed_node_ids\x18\x04 \x03(\x04R\rfailedNodeIds\x12$\n" +
+	"\x0esource_boot_id\x18\x05 \x01(\x06R\fsourceBootId\"\xf5\x01\n" +
 	"\x10MembershipChange\x127\n" +
 	"\radded_servers\x18\x01 \x03(\v2\x12.outstep.v1.ServerR\faddedServers\x12-\n" +
 	"\x12decommissioned_ids\x18\x02 \x03(\x04R\x11decommissionedIds\x12#\n" +
@@ -1017,9 +1045,13 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x03map\x18\x02 \x01(\v2\x16.outstep.v1.ClusterMapR\x03map\"E\n" +
 	"\x0fRecoveryRequest\x12\x19\n" +
 	"\blost_ids\x18\x01 \x03(\x04R\alostIds\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"*\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"h\n" +
 	"\x10RecoveryResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\x05R\x06shards\"\xd4\x01\n" +
+	"\x06shards\x18\x01 \x03(\x05R\x06shards\x12\x1d\n" +
+	"\n" +
+	"source_ids\x18\x02 \x03(\x04R\tsourceIds\x12\x1d\n" +
+	"\n" +
+	"member_ids\x18\x03 \x03(\x04R\tmemberIds\"\xd4\x01\n" +
 	"\rClusterHealth\x12(\n" +
 	"\x03map\x18\x01 \x01(\v2\x16.outstep.v1.ClusterMapR\x03map\x122\n" +
 	"\aservers\x18\x02 \x03(\v2\x18.outstep.v1.ServerHealthR\aservers\x128\n" +

@@ -126,8 +126,12 @@ type NodeReport struct {
 	RelocatedSurvivorIds []uint64 `protobuf:"varint,17,rep,packed,name=relocated_survivor_ids,json=relocatedSurvivorIds,proto3" json:"relocated_survivor_ids,omitempty"`
 	// As in NodeRecord.
 	CopyRecoveryIds []uint64 `protobuf:"fixed64,19,rep,packed,name=copy_recovery_ids,json=copyRecoveryIds,proto3" json:"copy_recovery_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Random, and new at each start.
+	BootId uint64 `protobuf:"fixed64,20,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// By shard, the last entry of each of the sender's replicas that waits for a leader.
+	WaitingLogs   map[int32]*LogPosition `protobuf:"bytes,21,rep,name=waiting_logs,json=waitingLogs,proto3" json:"waiting_logs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -233,6 +237,20 @@ func (x *NodeReport) GetRelocatedSurvivorIds() []uint64 {
 func (x *NodeReport) GetCopyRecoveryIds() []uint64 {
 	if x != nil {
 		return x.CopyRecoveryIds
+	}
+	return nil
+}
+
+func (x *NodeReport) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *NodeReport) GetWaitingLogs() map[int32]*LogPosition {
+	if x != nil {
+		return x.WaitingLogs
 	}
 	return nil
 }
@@ -355,7 +373,7 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\x05R\x05shard\x12\x18\n" +
-	"\apadding\x18\a \x01(\fR\apaddingJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xbc\x05\n" +
+	"\apadding\x18\a \x01(\fR\apaddingJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\xfa\x06\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
 	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +
@@ -369,13 +387,18 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\foutsider_ids\x18\x0f \x03(\x04R\voutsiderIds\x12$\n" +
 	"\x0estale_node_ids\x18\x10 \x03(\x04R\fstaleNodeIds\x124\n" +
 	"\x16relocated_survivor_ids\x18\x11 \x03(\x04R\x14relocatedSurvivorIds\x12*\n" +
-	"\x11copy_recovery_ids\x18\x13 \x03(\x06R\x0fcopyRecoveryIds\x1aQ\n" +
+	"\x11copy_recovery_ids\x18\x13 \x03(\x06R\x0fcopyRecoveryIds\x12\x17\n" +
+	"\aboot_id\x18\x14 \x01(\x06R\x06bootId\x12J\n" +
+	"\fwaiting_logs\x18\x15 \x03(\v2'.outstep.v1.NodeReport.WaitingLogsEntryR\vwaitingLogs\x1aQ\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.ShardRouteR\x05value:\x028\x01\x1a<\n" +
 	"\x0eHopCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01J\x04\b\f\x10\x0fJ\x04\b\x12\x10\x13\"\xeb\x02\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1aW\n" +
+	"\x10WaitingLogsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.outstep.v1.LogPositionR\x05value:\x028\x01J\x04\b\f\x10\x0fJ\x04\b\x12\x10\x13\"\xeb\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x121\n" +
@@ -402,32 +425,36 @@ func file_outstep_v1_node_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_node_proto_rawDescData
 }
 
-var file_outstep_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_outstep_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_outstep_v1_node_proto_goTypes = []any{
 	(*StreamHeader)(nil),  // 0: outstep.v1.StreamHeader
 	(*NodeReport)(nil),    // 1: outstep.v1.NodeReport
 	(*NodeRecord)(nil),    // 2: outstep.v1.NodeRecord
 	nil,                   // 3: outstep.v1.NodeReport.RoutesEntry
 	nil,                   // 4: outstep.v1.NodeReport.HopCountsEntry
-	(*ClusterMap)(nil),    // 5: outstep.v1.ClusterMap
-	(*ClusterLayout)(nil), // 6: outstep.v1.ClusterLayout
-	(*ServerReport)(nil),  // 7: outstep.v1.ServerReport
-	(*ShardRoute)(nil),    // 8: outstep.v1.ShardRoute
+	nil,                   // 5: outstep.v1.NodeReport.WaitingLogsEntry
+	(*ClusterMap)(nil),    // 6: outstep.v1.ClusterMap
+	(*ClusterLayout)(nil), // 7: outstep.v1.ClusterLayout
+	(*ServerReport)(nil),  // 8: outstep.v1.ServerReport
+	(*ShardRoute)(nil),    // 9: outstep.v1.ShardRoute
+	(*LogPosition)(nil),   // 10: outstep.v1.LogPosition
 }
 var file_outstep_v1_node_proto_depIdxs = []int32{
-	3, // 0: outstep.v1.NodeReport.routes:type_name -> outstep.v1.NodeReport.RoutesEntry
-	4, // 1: outstep.v1.NodeReport.hop_counts:type_name -> outstep.v1.NodeReport.HopCountsEntry
-	5, // 2: outstep.v1.NodeReport.map:type_name -> outstep.v1.ClusterMap
-	6, // 3: outstep.v1.NodeReport.layout:type_name -> outstep.v1.ClusterLayout
-	7, // 4: outstep.v1.NodeReport.server:type_name -> outstep.v1.ServerReport
-	6, // 5: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
-	5, // 6: outstep.v1.NodeRecord.map:type_name -> outstep.v1.ClusterMap
-	8, // 7: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: outstep.v1.NodeReport.routes:type_name -> outstep.v1.NodeReport.RoutesEntry
+	4,  // 1: outstep.v1.NodeReport.hop_counts:type_name -> outstep.v1.NodeReport.HopCountsEntry
+	6,  // 2: outstep.v1.NodeReport.map:type_name -> outstep.v1.ClusterMap
+	7,  // 3: outstep.v1.NodeReport.layout:type_name -> outstep.v1.ClusterLayout
+	8,  // 4: outstep.v1.NodeReport.server:type_name -> outstep.v1.ServerReport
+	5,  // 5: outstep.v1.NodeReport.waiting_logs:type_name -> outstep.v1.NodeReport.WaitingLogsEntry
+	7,  // 6: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
+	6,  // 7: outstep.v1.NodeRecord.map:type_name -> outstep.v1.ClusterMap
+	9,  // 8: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
+	10, // 9: outstep.v1.NodeReport.WaitingLogsEntry.value:type_name -> outstep.v1.LogPosition
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_node_proto_init() }
@@ -443,7 +470,7 @@ func file_outstep_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_node_proto_rawDesc), len(file_outstep_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

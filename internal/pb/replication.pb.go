@@ -618,8 +618,12 @@ type ReplicaStatus struct {
 	// Random while the sender proposes to found an epoch, and otherwise 0.
 	ProposedEpochId uint64 `protobuf:"fixed64,22,opt,name=proposed_epoch_id,json=proposedEpochId,proto3" json:"proposed_epoch_id,omitempty"`
 	// The proposal for which the sender has durably retired its previous Raft id.
-	AcceptedEpochId         uint64 `protobuf:"fixed64,23,opt,name=accepted_epoch_id,json=acceptedEpochId,proto3" json:"accepted_epoch_id,omitempty"`
-	StorageDelayNanoseconds int64  `protobuf:"varint,15,opt,name=storage_delay_nanoseconds,json=storageDelayNanoseconds,proto3" json:"storage_delay_nanoseconds,omitempty"`
+	AcceptedEpochId uint64 `protobuf:"fixed64,23,opt,name=accepted_epoch_id,json=acceptedEpochId,proto3" json:"accepted_epoch_id,omitempty"`
+	// As in ReplicaState.
+	RetiredIds []*RetiredID `protobuf:"bytes,27,rep,name=retired_ids,json=retiredIds,proto3" json:"retired_ids,omitempty"`
+	// An operator has accepted the loss of every entry that the sender's log lacks.
+	IsRecoverySource        bool  `protobuf:"varint,28,opt,name=is_recovery_source,json=isRecoverySource,proto3" json:"is_recovery_source,omitempty"`
+	StorageDelayNanoseconds int64 `protobuf:"varint,15,opt,name=storage_delay_nanoseconds,json=storageDelayNanoseconds,proto3" json:"storage_delay_nanoseconds,omitempty"`
 	// The sender recently gave up leadership because its storage was slow.
 	WasSlow    bool `protobuf:"varint,16,opt,name=was_slow,json=wasSlow,proto3" json:"was_slow,omitempty"`
 	IsDraining bool `protobuf:"varint,17,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
@@ -816,6 +820,20 @@ func (x *ReplicaStatus) GetAcceptedEpochId() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetRetiredIds() []*RetiredID {
+	if x != nil {
+		return x.RetiredIds
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetIsRecoverySource() bool {
+	if x != nil {
+		return x.IsRecoverySource
+	}
+	return false
+}
+
 func (x *ReplicaStatus) GetStorageDelayNanoseconds() int64 {
 	if x != nil {
 		return x.StorageDelayNanoseconds
@@ -897,6 +915,8 @@ type ReplicaState struct {
 	StateNumber uint64 `protobuf:"varint,9,opt,name=state_number,json=stateNumber,proto3" json:"state_number,omitempty"`
 	// No entry from this index on has user data. 0, as before data directory 4, stands for last_index + 1.
 	FirstDiscardableIndex uint64 `protobuf:"varint,15,opt,name=first_discardable_index,json=firstDiscardableIndex,proto3" json:"first_discardable_index,omitempty"`
+	// The earlier Raft ids whose log this one continues without a known loss, oldest first. From data directory 6.
+	RetiredIds []*RetiredID `protobuf:"bytes,16,rep,name=retired_ids,json=retiredIds,proto3" json:"retired_ids,omitempty"`
 	// Data directory 2 has these in place of raft_id and watermarks. Its Raft ids are node ids.
 	LegacyIsVoter bool             `protobuf:"varint,6,opt,name=legacy_is_voter,json=legacyIsVoter,proto3" json:"legacy_is_voter,omitempty"`
 	LegacyPeers   []*PeerWatermark `protobuf:"bytes,8,rep,name=legacy_peers,json=legacyPeers,proto3" json:"legacy_peers,omitempty"`
@@ -1004,6 +1024,13 @@ func (x *ReplicaState) GetFirstDiscardableIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaState) GetRetiredIds() []*RetiredID {
+	if x != nil {
+		return x.RetiredIds
+	}
+	return nil
+}
+
 func (x *ReplicaState) GetLegacyIsVoter() bool {
 	if x != nil {
 		return x.LegacyIsVoter
@@ -1016,6 +1043,60 @@ func (x *ReplicaState) GetLegacyPeers() []*PeerWatermark {
 		return x.LegacyPeers
 	}
 	return nil
+}
+
+type RetiredID struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 stands for the node id, in a log of data directory 2.
+	RaftId uint64 `protobuf:"fixed64,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	// The last ReplicaState.sequence that the log has from that id.
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredID) Reset() {
+	*x = RetiredID{}
+	mi := &file_outstep_v1_replication_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredID) ProtoMessage() {}
+
+func (x *RetiredID) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_replication_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredID.ProtoReflect.Descriptor instead.
+func (*RetiredID) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RetiredID) GetRaftId() uint64 {
+	if x != nil {
+		return x.RaftId
+	}
+	return 0
+}
+
+func (x *RetiredID) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // PeerWatermark is the evidence by which a peer's rollback is detected.
@@ -1032,7 +1113,7 @@ type PeerWatermark struct {
 
 func (x *PeerWatermark) Reset() {
 	*x = PeerWatermark{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[8]
+	mi := &file_outstep_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1125,7 @@ func (x *PeerWatermark) String() string {
 func (*PeerWatermark) ProtoMessage() {}
 
 func (x *PeerWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[8]
+	mi := &file_outstep_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1138,7 @@ func (x *PeerWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerWatermark.ProtoReflect.Descriptor instead.
 func (*PeerWatermark) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerWatermark) GetRaftId() uint64 {
@@ -1097,7 +1178,7 @@ type LogHistory struct {
 
 func (x *LogHistory) Reset() {
 	*x = LogHistory{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[9]
+	mi := &file_outstep_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1190,7 @@ func (x *LogHistory) String() string {
 func (*LogHistory) ProtoMessage() {}
 
 func (x *LogHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[9]
+	mi := &file_outstep_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1203,7 @@ func (x *LogHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHistory.ProtoReflect.Descriptor instead.
 func (*LogHistory) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogHistory) GetTerms() []uint64 {
@@ -1173,7 +1254,7 @@ type LogMetadata struct {
 
 func (x *LogMetadata) Reset() {
 	*x = LogMetadata{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[10]
+	mi := &file_outstep_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1266,7 @@ func (x *LogMetadata) String() string {
 func (*LogMetadata) ProtoMessage() {}
 
 func (x *LogMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[10]
+	mi := &file_outstep_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1279,7 @@ func (x *LogMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMetadata.ProtoReflect.Descriptor instead.
 func (*LogMetadata) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogMetadata) GetState() *ReplicaState {
@@ -1262,7 +1343,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[11]
+	mi := &file_outstep_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1355,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[11]
+	mi := &file_outstep_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1368,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointRequest) GetShard() int32 {
@@ -1346,7 +1427,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[12]
+	mi := &file_outstep_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1439,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[12]
+	mi := &file_outstep_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1452,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckpointResponse) GetManifest() *CheckpointManifest {
@@ -1414,7 +1495,7 @@ type CheckpointManifest struct {
 
 func (x *CheckpointManifest) Reset() {
 	*x = CheckpointManifest{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[13]
+	mi := &file_outstep_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1507,7 @@ func (x *CheckpointManifest) String() string {
 func (*CheckpointManifest) ProtoMessage() {}
 
 func (x *CheckpointManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[13]
+	mi := &file_outstep_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1520,7 @@ func (x *CheckpointManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointManifest.ProtoReflect.Descriptor instead.
 func (*CheckpointManifest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointManifest) GetFiles() []*CheckpointFile {
@@ -1475,7 +1556,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[14]
+	mi := &file_outstep_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1568,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[14]
+	mi := &file_outstep_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1581,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1577,7 +1658,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xac\b\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x92\t\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1603,7 +1684,10 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\rdesired_nodes\x18\x0e \x03(\x04R\fdesiredNodes\x12\x18\n" +
 	"\afounder\x18\x15 \x01(\x04R\afounder\x12*\n" +
 	"\x11proposed_epoch_id\x18\x16 \x01(\x06R\x0fproposedEpochId\x12*\n" +
-	"\x11accepted_epoch_id\x18\x17 \x01(\x06R\x0facceptedEpochId\x12:\n" +
+	"\x11accepted_epoch_id\x18\x17 \x01(\x06R\x0facceptedEpochId\x126\n" +
+	"\vretired_ids\x18\x1b \x03(\v2\x15.outstep.v1.RetiredIDR\n" +
+	"retiredIds\x12,\n" +
+	"\x12is_recovery_source\x18\x1c \x01(\bR\x10isRecoverySource\x12:\n" +
 	"\x19storage_delay_nanoseconds\x18\x0f \x01(\x03R\x17storageDelayNanoseconds\x12\x19\n" +
 	"\bwas_slow\x18\x10 \x01(\bR\awasSlow\x12\x1f\n" +
 	"\vis_draining\x18\x11 \x01(\bR\n" +
@@ -1616,7 +1700,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18( \x01(\bR\tisDamaged\x12\x1f\n" +
 	"\vis_verified\x18) \x01(\bR\n" +
-	"isVerified\"\xc7\x03\n" +
+	"isVerified\"\xff\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1631,9 +1715,14 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"watermarks\x18\v \x03(\v2\x19.outstep.v1.PeerWatermarkR\n" +
 	"watermarks\x12!\n" +
 	"\fstate_number\x18\t \x01(\x04R\vstateNumber\x126\n" +
-	"\x17first_discardable_index\x18\x0f \x01(\x04R\x15firstDiscardableIndex\x12&\n" +
+	"\x17first_discardable_index\x18\x0f \x01(\x04R\x15firstDiscardableIndex\x126\n" +
+	"\vretired_ids\x18\x10 \x03(\v2\x15.outstep.v1.RetiredIDR\n" +
+	"retiredIds\x12&\n" +
 	"\x0flegacy_is_voter\x18\x06 \x01(\bR\rlegacyIsVoter\x12<\n" +
-	"\flegacy_peers\x18\b \x03(\v2\x19.outstep.v1.PeerWatermarkR\vlegacyPeers\"X\n" +
+	"\flegacy_peers\x18\b \x03(\v2\x19.outstep.v1.PeerWatermarkR\vlegacyPeers\"@\n" +
+	"\tRetiredID\x12\x17\n" +
+	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"X\n" +
 	"\rPeerWatermark\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1a\n" +
@@ -1695,7 +1784,7 @@ func file_outstep_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_outstep_v1_replication_proto_goTypes = []any{
 	(Admission)(0),             // 0: outstep.v1.Admission
 	(*DeliverRequest)(nil),     // 1: outstep.v1.DeliverRequest
@@ -1706,40 +1795,43 @@ var file_outstep_v1_replication_proto_goTypes = []any{
 	(*ShardEpoch)(nil),         // 6: outstep.v1.ShardEpoch
 	(*ReplicaStatus)(nil),      // 7: outstep.v1.ReplicaStatus
 	(*ReplicaState)(nil),       // 8: outstep.v1.ReplicaState
-	(*PeerWatermark)(nil),      // 9: outstep.v1.PeerWatermark
-	(*LogHistory)(nil),         // 10: outstep.v1.LogHistory
-	(*LogMetadata)(nil),        // 11: outstep.v1.LogMetadata
-	(*CheckpointRequest)(nil),  // 12: outstep.v1.CheckpointRequest
-	(*CheckpointResponse)(nil), // 13: outstep.v1.CheckpointResponse
-	(*CheckpointManifest)(nil), // 14: outstep.v1.CheckpointManifest
-	(*CheckpointFile)(nil),     // 15: outstep.v1.CheckpointFile
-	(*StreamHeader)(nil),       // 16: outstep.v1.StreamHeader
-	(*NodeReport)(nil),         // 17: outstep.v1.NodeReport
+	(*RetiredID)(nil),          // 9: outstep.v1.RetiredID
+	(*PeerWatermark)(nil),      // 10: outstep.v1.PeerWatermark
+	(*LogHistory)(nil),         // 11: outstep.v1.LogHistory
+	(*LogMetadata)(nil),        // 12: outstep.v1.LogMetadata
+	(*CheckpointRequest)(nil),  // 13: outstep.v1.CheckpointRequest
+	(*CheckpointResponse)(nil), // 14: outstep.v1.CheckpointResponse
+	(*CheckpointManifest)(nil), // 15: outstep.v1.CheckpointManifest
+	(*CheckpointFile)(nil),     // 16: outstep.v1.CheckpointFile
+	(*StreamHeader)(nil),       // 17: outstep.v1.StreamHeader
+	(*NodeReport)(nil),         // 18: outstep.v1.NodeReport
 }
 var file_outstep_v1_replication_proto_depIdxs = []int32{
-	16, // 0: outstep.v1.DeliverRequest.header:type_name -> outstep.v1.StreamHeader
+	17, // 0: outstep.v1.DeliverRequest.header:type_name -> outstep.v1.StreamHeader
 	2,  // 1: outstep.v1.DeliverRequest.messages:type_name -> outstep.v1.ReplicaMessage
-	17, // 2: outstep.v1.DeliverRequest.report:type_name -> outstep.v1.NodeReport
+	18, // 2: outstep.v1.DeliverRequest.report:type_name -> outstep.v1.NodeReport
 	3,  // 3: outstep.v1.ReplicaMessage.raft:type_name -> outstep.v1.RaftMessage
 	7,  // 4: outstep.v1.ReplicaMessage.status:type_name -> outstep.v1.ReplicaStatus
 	2,  // 5: outstep.v1.ReplicaMessage.relayed:type_name -> outstep.v1.ReplicaMessage
 	4,  // 6: outstep.v1.ShardConfiguration.members:type_name -> outstep.v1.ShardMember
 	5,  // 7: outstep.v1.ReplicaStatus.configuration:type_name -> outstep.v1.ShardConfiguration
 	0,  // 8: outstep.v1.ReplicaStatus.admission:type_name -> outstep.v1.Admission
-	9,  // 9: outstep.v1.ReplicaState.watermarks:type_name -> outstep.v1.PeerWatermark
-	9,  // 10: outstep.v1.ReplicaState.legacy_peers:type_name -> outstep.v1.PeerWatermark
-	5,  // 11: outstep.v1.LogHistory.configurations:type_name -> outstep.v1.ShardConfiguration
-	6,  // 12: outstep.v1.LogHistory.epochs:type_name -> outstep.v1.ShardEpoch
-	8,  // 13: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
-	10, // 14: outstep.v1.LogMetadata.history:type_name -> outstep.v1.LogHistory
-	14, // 15: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
-	15, // 16: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
-	10, // 17: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.LogHistory
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	9,  // 9: outstep.v1.ReplicaStatus.retired_ids:type_name -> outstep.v1.RetiredID
+	10, // 10: outstep.v1.ReplicaState.watermarks:type_name -> outstep.v1.PeerWatermark
+	9,  // 11: outstep.v1.ReplicaState.retired_ids:type_name -> outstep.v1.RetiredID
+	10, // 12: outstep.v1.ReplicaState.legacy_peers:type_name -> outstep.v1.PeerWatermark
+	5,  // 13: outstep.v1.LogHistory.configurations:type_name -> outstep.v1.ShardConfiguration
+	6,  // 14: outstep.v1.LogHistory.epochs:type_name -> outstep.v1.ShardEpoch
+	8,  // 15: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
+	11, // 16: outstep.v1.LogMetadata.history:type_name -> outstep.v1.LogHistory
+	15, // 17: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
+	16, // 18: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
+	11, // 19: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.LogHistory
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_replication_proto_init() }
@@ -1754,7 +1846,7 @@ func file_outstep_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_replication_proto_rawDesc), len(file_outstep_v1_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,11 +19,38 @@ var lostMajorityCases = []targetedFault{
 		listPlazas(varyingModel, topology{3, 5, 5})},
 	{fault{"recover_during_decommission", recoverDuringDecommission, withGrowth},
 		listPlazas(varyingModel, topology{2, 7, 3})},
+	{fault{"missing_volumes", unmountVolumes, options{}},
+		listPlazas(varyingModel, oneOnThree, fiveOnFive, topology{3, 5, 5})},
 }
 
 var hungMajorityCases = []targetedFault{
 	{fault{"recover_from_hung_majority", recoverFromHungMajority,
 		options{serverBinary: faultyServerBinary, hasMoves: true}}, listPlazas(varyingModel, fiveOnFive)},
+}
+
+// unmountVolumes restarts all servers but a lagging one on empty directories, and later on their own. No step is lost.
+func unmountVolumes(h *harness) {
+	lagging := h.findFollower()
+	others := h.GetActiveServers(lagging)
+	cluster.Kill(lagging)
+	h.requireProgress()
+	h.waitForAcknowledgedStep(h.getStatus().MinStep)
+	h.allowOneDuplicatePerAgent()
+	h.recordOutageUntilProgress(func() {
+		cluster.Kill(others...)
+		for _, server := range others {
+			server.RunScriptOnDisk(`mv "$0" "$0.volume"`)
+		}
+		startProcesses(h.Servers...)
+		sleepThroughElections(h)
+		require.False(h.t, lagging.IsReady(), "%s continues without a majority", lagging.Name)
+		require.ErrorContains(h.t, h.runClusterCommand("status"), "unavailable")
+		cluster.Kill(others...)
+		for _, server := range others {
+			server.RunScriptOnDisk(`rm -r "$0" && mv "$0.volume" "$0"`)
+		}
+		startProcesses(others...)
+	})
 }
 
 // recoverCluster requires that survivor waits for the command, which must refuse to count it as lost.

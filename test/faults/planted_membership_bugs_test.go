@@ -60,6 +60,11 @@ var membershipBugs = []caseBug{
 		"emptied_three_of_five", threeOnThree, "serves a second cluster",
 	},
 	{
+		plantBug("recovery_without_command", replaceCode("storage/consensus", "majority.go",
+			"greatest.index == 0, f.isRecoverySource,", "true,")),
+		"missing_volumes", oneOnThree, "continues without a majority",
+	},
+	{
 		plantBug("founding_is_final", replaceCode("storage/consensus", "branch.go",
 			"c.writer.firstDiscardableIndex <= foundingIndex", "false")),
 		"newer_disks_return", fiveOnFive, "exited unexpectedly",

@@ -38,7 +38,7 @@ func buildPutBackFault(name string, putBack func(*cluster.Process), startOrder .
 				server.SwapDisk()
 			}
 			startProcesses(h.Servers...)
-			h.WaitUntilReady()
+			h.acceptReportedLoss()
 			require.ErrorContains(h.t, h.observer.RunCommand(h.t.Context(), "wait", runID), rewindAdvice)
 			cluster.Kill(h.Servers...)
 		})

@@ -17,7 +17,10 @@ import (
 	"outstep/test/faults/modelservice"
 )
 
-const rewindAdvice = "outstep rewind"
+const (
+	rewindAdvice   = "outstep rewind"
+	recoveryAdvice = "`outstep cluster recover`"
+)
 
 // rollbackCases lose saved steps, which is beyond promise 2. Whatever is saved afterwards must still be right.
 var rollbackCases = []targetedFault{
@@ -112,8 +115,21 @@ func rollBackDisks(
 	h.recorder.RecordRollback(keptStep)
 	callCount = h.recorder.GetFrontier().CallCount
 	startProcesses(stopped...)
+	h.acceptReportedLoss()
 	h.WaitUntilReady()
 	return callCount
+}
+
+// acceptReportedLoss follows the manual after older or empty disks have replaced a majority. The shards continue by
+// themselves only if no server and no worker can tell.
+func (h *harness) acceptReportedLoss() {
+	h.WaitUntil("every server is ready, or a shard waits for a recovery", func() bool {
+		servers := h.GetActiveServers()
+		if _, body := servers[0].FetchPath("/v1/cluster/health"); strings.Contains(string(body), recoveryAdvice) {
+			h.controlCluster(nil, "recover", "--yes")
+		}
+		return !slices.ContainsFunc(servers, func(server *cluster.Process) bool { return !server.IsReady() })
+	})
 }
 
 func restoreCluster(h *harness) {

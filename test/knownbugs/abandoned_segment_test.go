@@ -48,6 +48,7 @@ func TestSegmentsOfAnAbandonedHistoryLoseNoSavedStep(t *testing.T) {
 	cluster.Kill(leader, reverted) // Both histories have saved steps, so the operator chooses one.
 	leader.EraseDisk()
 	reverted.EraseDisk()
-	c.startProcesses(leader, reverted, holder, c.Workers[0])
+	c.startAndRecover(leader, reverted, holder)
+	c.Workers[0].Start()
 	require.Equal(t, expected, c.waitForBody(holder, path))
 }

@@ -5,6 +5,7 @@ package knownbugs
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -51,6 +52,21 @@ func (c *testCluster) startProcesses(processes ...*cluster.Process) {
 	c.WaitUntilReady()
 }
 
+// startAndRecover is startProcesses for servers that may have lost steps.
+func (c *testCluster) startAndRecover(servers ...*cluster.Process) {
+	c.t.Helper()
+	for _, server := range servers {
+		server.Start()
+	}
+	c.WaitUntil("the servers are ready, or wait for a recovery", func() bool {
+		if _, body := servers[0].FetchPath("/v1/cluster/health"); strings.Contains(string(body), "cluster recover`") {
+			c.runCommand("cluster", "recover", "--yes")
+		}
+		return !slices.ContainsFunc(servers, func(server *cluster.Process) bool { return !server.IsReady() })
+	})
+	c.WaitUntilReady()
+}
+
 func (c *testCluster) stopServers() {
 	for _, server := range c.Servers {
 		server.Terminate()
@@ -64,7 +80,7 @@ func (c *testCluster) restartServers(changeDisk func(*cluster.Process)) {
 	for _, server := range c.Servers {
 		changeDisk(server)
 	}
-	c.startProcesses(c.Servers...)
+	c.startAndRecover(c.Servers...)
 }
 
 func (c *testCluster) submitRun(runID string, scenario object, flags ...string) {

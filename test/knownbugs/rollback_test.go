@@ -135,7 +135,7 @@ func TestReuseCopiesNoOtherModelsResponsesAfterARollbackOfShardZero(t *testing.T
 	leader.EraseDisk()
 	followers[1].EraseDisk()
 	version.Store("old")
-	c.startProcesses(leader, followers[0], followers[1])
+	c.startAndRecover(leader, followers[0], followers[1])
 	if c.tryCommand("resume", "town").exitCode != 0 {
 		c.runCommand("rewind", "town", "--yes")
 		c.runCommand("resume", "town")

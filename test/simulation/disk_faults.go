@@ -42,6 +42,7 @@ func (s *Simulation) replaceDisk(target *server, images []disk) bool {
 }
 
 func (s *Simulation) installDisk(target *server, image disk) {
+	s.recordLogLoss()
 	target.disk = image.copySynced()
 }
 
@@ -147,6 +148,7 @@ func (s *Simulation) restoreShardFiles(target *server) bool {
 	}
 	check(datadir.SyncDirectory(fs, "/"))
 	if isRestored("log") { // Files in memory lack the metadata by which the END file reveals that.
+		s.recordLogLoss()
 		s.visitLog(target, shard, func(log *raftlog.Log) { check(log.RetireRaftID()) })
 	}
 	return true
@@ -162,7 +164,7 @@ func (s *Simulation) wipeOthers(survivor *server) bool {
 	s.crashAll(nil)
 	for _, server := range s.servers {
 		if server != survivor {
-			server.disk = s.newDisk()
+			s.installDisk(server, s.newDisk())
 		}
 	}
 	// The old disks may hold entries that were committed, never applied, and are now lost.

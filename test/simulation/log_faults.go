@@ -38,6 +38,7 @@ func (r *replica) checkPromisesAreKept(fs *vfs.MemFS, saved *pb.ReplicaState) {
 }
 
 func (s *Simulation) flipLogBit(r *replica) bool {
+	s.recordLogLoss()
 	path := drawElement(s, listLogFiles(r.fs))
 	content := must(datadir.ReadUncached(r.fs, path))
 	offset, file := s.drawLogOffset(content), must(r.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
@@ -53,6 +54,7 @@ func (s *Simulation) flipLogBit(r *replica) bool {
 
 // damageLogFiles truncates, zeroes, removes or restores random files in the log of a replica that has crashed.
 func (s *Simulation) damageLogFiles(r *replica) {
+	s.recordLogLoss()
 	fs, rate := r.server.disk.shards[r.shard], drawElement(s, []float64{0.3, 0.6, 1})
 	for _, path := range listLogFiles(fs) {
 		if !s.drawBool(rate) {

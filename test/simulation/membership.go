@@ -63,6 +63,7 @@ func (s *Simulation) drawCluster() {
 		s.addMissingServers()
 		s.requestNextChange()
 		s.switchOffRemovedServers()
+		s.clearRepairedLosses()
 		s.recoverLostMajority()
 		return true
 	})
@@ -152,15 +153,13 @@ func (s *Simulation) switchOffRemovedServers() {
 // recoverLostMajority uses the explicit command only if the disks leave no other way, so that it hides no stall.
 func (s *Simulation) recoverLostMajority() {
 	h, request := drawElement(s, s.servers).host, &pb.RecoveryRequest{}
-	if h == nil || !h.isRunning() || s.haveAllShardsLeaders() {
+	if h == nil || !h.isRunning() || s.haveAllShardsLeaders() || s.hasMissingVolumes {
 		return
 	}
 	knownIDs := h.core.ListUnmappedIDs()
-	for _, listed := range h.core.GetMap().GetServers() {
-		knownIDs = append(knownIDs, listed.Id)
-	}
+	knownIDs = append(knownIDs, placement.ListMemberIDs(h.core.GetMap())...)
 	request.LostIds = slices.DeleteFunc(knownIDs, func(id uint64) bool { return !s.isGone(id) })
-	if len(request.LostIds) == 0 || s.haveIntactVoters(hasQuorum) {
+	if !s.needsAnyRecovery() && (len(request.LostIds) == 0 || s.haveIntactVoters(hasQuorum)) {
 		return
 	}
 	usableCount := s.countUsableServers(h.core.GetMap())

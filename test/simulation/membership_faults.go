@@ -197,9 +197,7 @@ func (s *Simulation) canFoundWithout(victims []*server) bool {
 			return false
 		}
 	}
-	// If all initial servers are empty, their command lines create a new cluster.
-	isSpared := func(id uint64) bool { return !slices.Contains(victims, s.getServer(id)) }
-	return stayingCount >= 2 && slices.ContainsFunc(latestMap.GetInitialLayout().GetNodeIds(), isSpared)
+	return stayingCount >= 2 && latestMap != nil
 }
 
 // voterCondition tests the voters of a configuration for which matches holds.

@@ -173,6 +173,8 @@ func runSeedForBug(bugName string, index uint64) (Result, error) {
 		return runScript(firstSeeds[index%uint64(len(firstSeeds))]+index, nil, injectLastStepChanges)
 	case "membership":
 		return Run(firstMembershipSeed+index, nil)
+	case "recovery":
+		return runVolumeSeed(index)
 	case "corruption":
 		return Run(firstCorruptionSeed+index, nil)
 	case "remote":

@@ -212,6 +212,14 @@ var plantedCoreBugs = []plantedBug{
 		"report != nil && !hasReplica", "!hasReplica", "lost entry",
 	},
 	{
+		"recovery: no command is needed", "storage/consensus/majority.go",
+		"case !hasQuorum(newest, f.hasLog):", "case false:", "lost majority",
+	},
+	{
+		"recovery: a copy is a lost log", "storage/raftlog/raftlog.go",
+		"clearRaftID(l.state, true)", "clearRaftID(l.state, false)", "no progress",
+	},
+	{
 		"membership: no healing", "storage/placement/planner.go",
 		" p.healShard,", "", "no progress",
 	},

@@ -24,6 +24,8 @@ type groupHistory struct {
 	lastIndexes map[uint64]uint64
 	// foundingIndex is the highest index of a saved founding entry. The entries up to it need no quorum.
 	foundingIndex uint64
+	// hasLostLog holds from a fault that may have removed or damaged a log until the shard has recovered from it.
+	hasLostLog bool
 	// leaderBoots has the process that has won each election.
 	leaderBoots map[election]uint64
 }

@@ -37,6 +37,7 @@ func (s *Simulation) createServer() *server {
 // removeServer stops a server and discards its disk.
 func (s *Simulation) removeServer(removed *server, closesConnections bool) {
 	s.logger.Info("server is gone", "node", removed.id)
+	s.recordLogLoss()
 	s.crashServer(removed, closesConnections)
 	s.servers, removed.disk = s.listOtherServers(removed), s.newDisk()
 }

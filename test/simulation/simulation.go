@@ -31,6 +31,7 @@ type Simulation struct {
 	faultState
 	rollbackState
 	membershipState
+	recoveryState
 	modelSettings
 	regionSettings
 	remoteSettings
@@ -191,6 +192,11 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 	for range fixedServerCount {
 		s.createServer()
 	}
+	s.repeat(administratorPollInterval, func() bool {
+		s.clearRepairedLosses()
+		s.recoverFixedCluster()
+		return true
+	})
 	return s
 }
 

@@ -88,6 +88,7 @@ func (r *replica) observeMessage(message *pb.ReplicaMessage) {
 		r.reachStage(epochAccepted, r.server)
 	case status.GetProposedEpochId() != 0:
 		r.checkFoundingIsNeeded()
+		r.checkVolumesAreAwaited()
 		r.reachStage(epochProposed, r.server)
 	case status.GetFounder() != 0:
 		r.reachStage(founderNamed, r.server)

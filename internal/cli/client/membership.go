@@ -58,7 +58,7 @@ func (client *Client) ChangeMembership(
 	return postJSON[api.MembershipResult](ctx, client, "/v1/cluster/membership", change)
 }
 
-// RecoverCluster removes lost servers without a quorum, or with dryRun only describes that. It is refused if this
+// RecoverCluster continues without a majority, or with dryRun only describes that. It is refused if this
 // client reaches a server that the recovery would leave out, which a partition can hide from the other servers.
 func (client *Client) RecoverCluster(ctx context.Context, lostIDs []uint64, dryRun bool) (*api.Recovery, error) {
 	recovery, err := client.requestRecovery(ctx, lostIDs, true)

@@ -74,6 +74,10 @@ type RecoveryRequest struct {
 type Recovery struct {
 	// Shards have lost their majority.
 	Shards []int32 `json:"shards"`
+	// SourceIDs has, for each of Shards, the server from whose replica it continues, or 0 if it never had data.
+	SourceIDs []uint64 `json:"sources"`
+	// MemberIDs has the servers that remain in the cluster.
+	MemberIDs []uint64 `json:"members"`
 }
 
 // ClusterHealth is the response to GET /v1/cluster/health: the view of server ServerID.

@@ -129,8 +129,8 @@ func (handler *handler) serveRecovery(writer http.ResponseWriter, request *http.
 	if err := readJSONBody(writer, request, &body); err != nil {
 		return err
 	}
-	if body.DryRun == nil || len(body.LostIDs) == 0 {
-		return newError(api.CodeInvalidArgument, "the body must have dry_run, and at least one id in lost")
+	if body.DryRun == nil {
+		return newError(api.CodeInvalidArgument, "the body must have dry_run")
 	}
 	if transport.HasClientDisconnected(request.Context()) {
 		return errClientDisconnected
@@ -140,7 +140,9 @@ func (handler *handler) serveRecovery(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, api.Recovery{Shards: response.GetShards()})
+	return writeJSON(writer, api.Recovery{
+		Shards: response.GetShards(), SourceIDs: response.GetSourceIds(), MemberIDs: response.GetMemberIds(),
+	})
 }
 
 func readJSONBody(writer http.ResponseWriter, request *http.Request, value any) error {

@@ -75,8 +75,10 @@ type Placement struct {
 	MayBootstrap bool
 	// AbandonedNodes never run again, so founding an epoch does not wait for them.
 	AbandonedNodes []uint64
-	// RecoveryCount grows each time an operator accepts the loss of entries, to continue without abandoned nodes.
+	// RecoveryCount grows each time an operator accepts the loss of entries, to continue without a majority.
 	RecoveryCount uint64
+	// IsRecoverySource holds if the latest recovery has chosen this replica's log, since its process started.
+	IsRecoverySource bool
 	// PossibleHolders may have a replica, so founding an epoch waits for them. With Nodes they include every voter.
 	PossibleHolders []uint64
 	// IsFoundingDelayed holds until running holders of which the server has never heard have had time to reach it.
@@ -179,6 +181,10 @@ type Role struct {
 	IsRemoved bool
 	// IsSuperseded implies IsRemoved. The driver keeps the data aside, and starts an empty replica instead.
 	IsSuperseded bool
+	// IsWaiting holds once the replica has been without a leader for longer than an election takes. LastTerm and
+	// LastIndex then give the end of its log, unless a recovery would give that up, and are otherwise 0.
+	IsWaiting           bool
+	LastTerm, LastIndex uint64
 	// WaitReason, unless empty, tells an operator which data keeps the shard from continuing, and what to do.
 	WaitReason string
 }

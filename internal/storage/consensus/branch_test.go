@@ -19,6 +19,7 @@ func foundFromLaggingLog(t *testing.T) (*scriptedGroup, []*raftlog.Log) {
 	clear(group.appliedTerms)
 	group.cutLinks()
 	group.startEmpty(1, 2)
+	group.acceptLoss(3)
 	require.True(t, group.runUntil(5*ticksPerSecond, group.isSettled))
 	return group, newerDisks
 }
@@ -70,6 +71,7 @@ func TestAFoundingThatMissedAMovedGroupYieldsToIt(t *testing.T) {
 		group.placement = stalePlacement
 		group.startEmpty(1, 2)
 		group.restartReplica(3, staleDisk)
+		group.acceptLoss(3)
 		require.True(t, group.runUntil(5*ticksPerSecond, group.isSettled))
 		require.True(t, !hasUserData || group.commitEntry())
 		group.runTicks(heartbeatTicks)

@@ -4,7 +4,7 @@
 // Raft assumes that a member never forgets a vote or an acknowledgment. So a member is a disk, not a server: a disk
 // that is empty, copied or rolled back takes a new random Raft id, and to Raft the old one has crashed forever. The
 // leader then replaces it like any member that is no longer desired (reconfigure.go). Only the loss of a majority
-// needs a step outside Raft (founding.go).
+// needs a step outside Raft (founding.go), and that of its logs needs an operator (majority.go).
 //
 // A Core has no goroutine, clock, file or socket. Its driver passes in events, calls
 // TakeOutput, performs the I/O that the output lists and reports its completion.
@@ -74,12 +74,15 @@ func New(config Config) (*Core, error) {
 		nodeID: config.NodeID, bootID: config.BootID, limits: config.Limits, logger: config.Logger,
 		random: rand.New(rand.NewPCG(config.BootID, config.NodeID)),
 		raftID: state.RaftId, term: state.Term, vote: state.Vote, commit: max(state.Commit, config.AppliedIndex),
-		log: newLogView(contents), durableSequence: state.Sequence,
+		log: newLogView(contents), durableSequence: state.Sequence, retiredIDs: state.RetiredIds,
 		unlogged: position{term: config.Unlogged.Term, index: config.Unlogged.Index},
 	}
 	// An id that the log does not list may have been added and removed since, if the disk was rolled back.
 	hasInheritedID := self.isMember()
 	if !hasInheritedID {
+		if self.raftID != 0 {
+			self.addRetiredID(state.Sequence)
+		}
 		self.raftID = self.drawRaftID()
 	}
 	c := &Core{self: self, sessions: newSessionTable(self, state), isReviewDue: true}
@@ -247,7 +250,7 @@ func (c *Core) TakeOutput() Output {
 // GetStatus returns the state as of the latest TakeOutput.
 func (c *Core) GetStatus() Status {
 	groupID := getGroupID(c.self.log.history, c.self.commit)
-	return Status{Membership: c.memberView.membership, Role: Role{
+	status := Status{Membership: c.memberView.membership, Role: Role{
 		Term:           c.self.term,
 		Leader:         c.self.leaderNodeID,
 		GroupID:        groupID,
@@ -261,6 +264,8 @@ func (c *Core) GetStatus() Status {
 		IsSuperseded:   c.isSuperseded,
 		WaitReason:     c.founding.waitReason,
 	}}
+	c.founding.describeLog(&status.Role)
+	return status
 }
 
 func (c *Core) isActive() bool {
@@ -274,6 +279,7 @@ func (c *Core) isLeading() bool {
 // reviewMembership takes the next step, if any, toward a group on the desired nodes.
 func (c *Core) reviewMembership() {
 	c.memberView.refresh()
+	c.self.dropUnlistedIDs()
 	c.updateSuspension()
 	switch {
 	case c.memberView.isObsolete():
@@ -304,6 +310,18 @@ func (c *Core) reviewMembership() {
 // received the same entries. Raft restarts only once the new id is durable.
 func (c *Core) retireRaftID() {
 	c.leaveGroup()
+	c.self.addRetiredID(c.writer.sequence)
+	c.replaceRaftID()
+}
+
+// discardRaftID is retireRaftID for a log that has lost writes.
+func (c *Core) discardRaftID() {
+	c.leaveGroup()
+	c.self.retiredIDs = nil
+	c.replaceRaftID()
+}
+
+func (c *Core) replaceRaftID() {
 	c.self.raftID = c.self.drawRaftID()
 	c.election.endRollbackCheck()
 	c.founding.reset()

@@ -20,7 +20,8 @@ const logIntervalTicks = 5 * ticksPerSecond
 // all logs are empty. The participants are all desired nodes, members and possible holders, except abandoned ones:
 //
 //  1. A replica that hears every participant, knows no leader and cannot be elected names a founder: the holder of
-//     the greatest log. If it has fetched a checkpoint that is beyond every log, it installs that first.
+//     the greatest log. If it has fetched a checkpoint that is beyond every log, it installs that first. It names
+//     none while a committed entry may be missing, unless an operator has accepted that (majority.go).
 //  2. A replica that all participants name proposes a random epoch id.
 //  3. Each participant that still names it retires its Raft id, durably, and then reports that it has accepted.
 //  4. Once all have, the founder retires its own id and appends a founding entry, in a term above all of theirs. The
@@ -40,10 +41,8 @@ const logIntervalTicks = 5 * ticksPerSecond
 // Foundings do not compete: accepting a later proposal retires the ids of the earlier one. If its entry was written,
 // its founder takes part again, with the greatest log.
 //
-// What remains is a group that has moved on, unknown to a stale replica whose former peers answer with empty disks.
-// Therefore all participants must agree on the desired nodes, which include a majority of the actual voters.
-// That majority can be one lost disk and voters that lag, none of which knows the voter with the last entries. Hence
-// the possible holders, which come from outside the shard. They also cover participants that agree on an outdated map.
+// What remains is a group that has moved on, unknown to stale replicas and to old copies of their peers. Therefore all
+// participants must agree on the desired nodes, and include the possible holders, which come from outside the shard.
 type founding struct {
 	self       *localReplica
 	sessions   *sessionTable
@@ -56,6 +55,8 @@ type founding struct {
 	earliestTick int
 	// waitReason is Role.WaitReason as of the latest chooseStep.
 	waitReason string
+	// isRecoverySource holds from a recovery that has chosen this log until the replica has a leader.
+	isRecoverySource bool
 	// isLossAccepted holds from a recovery until the replica has a leader or a state machine; see loststate.go.
 	isLossAccepted bool
 	// replacementCountAtRecovery is the fetcher's replacementCount when isLossAccepted was set.
@@ -82,6 +83,7 @@ func (f *founding) observeLossOfLeader() {
 
 func (f *founding) describeState(status *pb.ReplicaStatus) {
 	status.Founder, status.ProposedEpochId = f.founder, f.proposedEpochID
+	status.RetiredIds, status.IsRecoverySource = f.self.retiredIDs, f.isRecoverySource
 	if f.self.node != nil { // Raft has restarted, so the new id is durable.
 		status.AcceptedEpochId = f.acceptedEpochID
 	}
@@ -91,6 +93,7 @@ func (f *founding) describeState(status *pb.ReplicaStatus) {
 func (f *founding) chooseStep() (step foundingStep, epochID uint64) {
 	if f.self.leader != raft.None {
 		f.reset()
+		f.isRecoverySource = false
 	} else {
 		f.sessions.requireNodes(slices.Concat(f.memberView.listRequiredNodes(), f.self.placement.PossibleHolders))
 	}
@@ -167,13 +170,10 @@ func (f *founding) mayNameFounder() bool {
 		!self.placement.IsFoundingDelayed && len(f.listMissingNodes()) == 0 && !f.isElectable()
 }
 
-// chooseFounder returns 0 unless the conditions of step 1 hold.
-func (f *founding) chooseFounder() uint64 {
-	self, placement := f.self, f.self.placement
-	if !f.mayNameFounder() {
-		return 0
-	}
-	founder, greatest := self.nodeID, self.log.getPosition()
+// findGreatestLog returns the preferred one of the live replicas that have it.
+func (f *founding) findGreatestLog() (founder uint64, greatest position) {
+	placement := f.self.placement
+	founder, greatest = f.self.nodeID, f.self.log.getPosition()
 	for _, peer := range f.sessions.peers {
 		if !f.sessions.isLive(peer) {
 			continue
@@ -184,10 +184,18 @@ func (f *founding) chooseFounder() uint64 {
 			founder, greatest = peer.nodeID, last
 		}
 	}
+	return founder, greatest
+}
+
+// chooseFounder returns 0 unless the conditions of step 1 hold.
+func (f *founding) chooseFounder() uint64 {
+	if !f.mayNameFounder() {
+		return 0
+	}
+	founder, greatest := f.findGreatestLog()
 	voterNodes := f.listVoterNodes(founder)
 	runningNodes := slices.DeleteFunc(slices.Clone(voterNodes), func(id uint64) bool { return f.findRaftID(id) == 0 })
-	if greatest.index == 0 && !placement.MayBootstrap || f.hasOnlyCopy() ||
-		len(runningNodes) < getQuorum(len(voterNodes)) {
+	if f.describeLoss(greatest) != "" || f.hasOnlyCopy() || len(runningNodes) < getQuorum(len(voterNodes)) {
 		return 0
 	}
 	return founder
@@ -224,12 +232,13 @@ func (f *founding) makeEntry(epochID uint64) (*raftpb.Entry, error) {
 	for _, peer := range f.listParticipants() {
 		term = max(term, peer.status.Term)
 	}
+	term = max(term, self.placement.WitnessedCommit.GetTerm()) // That entry is given up, and must not be awaited again.
 	for _, nodeID := range f.listVoterNodes(self.nodeID) {
 		configuration.Members = append(configuration.Members,
 			&pb.ShardMember{RaftId: cmp.Or(f.findRaftID(nodeID), self.drawRaftID()), NodeId: nodeID, IsVoter: true})
 	}
 	if getGroupID(self.log.history, self.commit) != 0 {
-		self.logger.Warn("a majority of the replicas was lost, copied or restored; continuing from the greatest log",
+		self.logger.Warn("a majority of the replicas was moved or given up; continuing from the greatest log",
 			"index", self.log.lastIndex)
 	}
 	entry, err := encodeChange(&raftpb.ConfChange{}, configuration)
@@ -246,37 +255,32 @@ func (f *founding) lacksGroup() bool {
 
 func (f *founding) describeWait() string {
 	isLeader := func(peer *peer) bool { return f.sessions.isLive(peer) && peer.status.IsLeader }
-	if !f.lacksGroup() || f.self.tick < peerTimeoutTicks || slices.ContainsFunc(f.sessions.peers, isLeader) {
+	if f.self.tick < peerTimeoutTicks || slices.ContainsFunc(f.sessions.peers, isLeader) {
 		return ""
 	}
-	if f.isBlockedByLostState() {
+	switch lacksGroup := f.lacksGroup(); {
+	case lacksGroup && f.isBlockedByLostState():
 		return f.describeLostState()
-	}
-	if missingNodes := f.listMissingNodes(); len(missingNodes) > 0 {
+	case lacksGroup && len(f.listMissingNodes()) > 0:
 		return fmt.Sprintf("a replica is empty, damaged or restored, and waits for servers %v, which may hold its "+
-			"latest steps; start them, or only if their disks are lost, start them on empty directories or run %s",
-			missingNodes, formatRecoverCommand(missingNodes))
-	}
-	if f.hasOnlyCopy() {
+			"latest steps; start them, or only if their disks are lost, run %s",
+			f.listMissingNodes(), formatRecoverCommand(f.listMissingNodes()))
+	case lacksGroup && f.hasOnlyCopy():
 		return fmt.Sprintf("only the damaged replica on server %d has the latest steps; start a server that has them, "+
 			"or to give them up, move that shard's directory away and restart server %[1]d", f.self.nodeID)
+	case f.mayNameFounder():
+		_, greatest := f.findGreatestLog()
+		return f.describeLoss(greatest)
 	}
 	return ""
 }
 
 func formatRecoverCommand(nodeIDs []uint64) string {
-	return "`outstep cluster recover " + strings.Trim(fmt.Sprint(nodeIDs), "[]") + "`"
+	return "`" + strings.TrimSpace("outstep cluster recover "+strings.Trim(fmt.Sprint(nodeIDs), "[]")) + "`"
 }
 
-// logWaitReason periodically explains why a replica without a Raft group cannot proceed.
 func (f *founding) logWaitReason() {
-	switch self := f.self; {
-	case self.tick%logIntervalTicks != 0 || !f.lacksGroup():
-	case f.waitReason != "":
-		self.logger.Warn("waiting for a leader, or else for all peers", "reason", f.waitReason,
-			"missing_peers", f.listMissingNodes())
-	case f.memberView.newest == nil:
-		self.logger.Warn("all replicas are empty; " +
-			"a shard is created only when every server is reachable and none knows it to have existed")
+	if f.self.tick%logIntervalTicks == 0 && f.waitReason != "" {
+		f.self.logger.Warn("the shard cannot continue", "reason", f.waitReason)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/raftlog"
-	"outstep/test/fixtures/knownbug"
 )
 
 // startFetch restarts node 3 on disk, behind the leader's log, and returns the checkpoint that it begins to fetch.
@@ -42,6 +41,10 @@ func TestFoundingKeepsTheEntriesOfAFetchedCheckpoint(t *testing.T) {
 			}
 			follower.HandleFetched(checkpoint)
 			group.startEmpty(1, 2)
+			require.True(t, group.runUntil(5*ticksPerSecond, func() bool {
+				return follower.GetStatus().LastIndex == checkpoint.AppliedIndex
+			}))
+			group.acceptLoss(3)
 			isFounded := func() bool { return len(follower.self.log.history.Epochs) == 2 }
 			require.True(t, group.runUntil(5*ticksPerSecond, isFounded))
 			founding := getLast(follower.self.log.history.Epochs)
@@ -70,6 +73,7 @@ func TestCheckpointThatArrivesDuringAFoundingDoesNotStopTheShard(t *testing.T) {
 	clear(group.appliedTerms)
 	group.restartAsCopy(1, olderDisk)
 	group.startEmpty(2)
+	group.acceptLoss(1)
 	require.True(t, group.runUntil(5*ticksPerSecond, func() bool {
 		return follower.describeReplica().AcceptedEpochId != 0
 	}))
@@ -81,16 +85,13 @@ func TestCheckpointThatArrivesDuringAFoundingDoesNotStopTheShard(t *testing.T) {
 	group.runTicks(2 * haltTicks)
 }
 
-func TestFoundingKeepsTheEntriesOfACheckpointThatWasFetchedBeforeARestart(t *testing.T) {
+func TestAReplicaThatForgetsItsCheckpointInARestartWaitsForTheMissingLogs(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	checkpoint := group.startFetch(group.stopReplica(3))
 	group.replicas[3].HandleFetched(checkpoint)
-	clear(group.appliedTerms)
 	group.startEmpty(1, 2)
 	group.restartReplica(3, group.stopReplica(3))
-	require.True(t, group.commitEntry())
-	foundingIndex := getLast(group.findLeader().self.log.history.Epochs).Index
-	require.Greater(knownbug.ExpectFailure(t), foundingIndex, checkpoint.AppliedIndex)
+	group.requireWaiting("the logs of servers [1 2] are missing")
 }
 
 func TestCheckpointIsNotInstalledBeforeASecondFoundingIfTheFirstReplacedItsEntries(t *testing.T) {
@@ -108,12 +109,14 @@ func TestCheckpointIsNotInstalledBeforeASecondFoundingIfTheFirstReplacedItsEntri
 	}
 	group.restartAsCopy(1, olderDisk)
 	group.startEmpty(2)
+	group.acceptLoss(1)
 	require.True(t, group.commitEntry())
 	group.runTicks(ticksPerSecond)
 
 	group.replicas[3].HandleFetched(checkpoint)
 	group.restartAsCopy(1, group.stopReplica(1))
 	group.startEmpty(2)
+	group.acceptLoss(1)
 	group.cutLinks()
 	group.requireSettled()
 	group.runTicks(2 * haltTicks)

@@ -79,6 +79,7 @@ func TestFoundingWaitsForEveryMemberUnlessItIsAbandoned(t *testing.T) {
 	require.Contains(t, group.replicas[4].GetStatus().WaitReason, "waits for servers [2]")
 
 	group.setPlacement(Placement{Nodes: []uint64{4, 2, 3}, AbandonedNodes: []uint64{1, 2}})
+	group.acceptLoss(3)
 	require.True(t, group.commitEntry())
 	group.setPlacement(Placement{Nodes: []uint64{4, 5, 3}, AbandonedNodes: []uint64{1, 2}})
 	group.startEmpty(5)
@@ -92,6 +93,7 @@ func TestLastReplicaFoundsAGroupOnOtherNodesAndLeaves(t *testing.T) {
 	group.stopReplica(2)
 	group.setPlacement(Placement{Nodes: []uint64{4, 5, 6}, AbandonedNodes: []uint64{1, 2}})
 	group.startEmpty(4, 5, 6)
+	group.acceptLoss(3)
 	group.requireSettled()
 	require.Equal(t, groupID, group.replicas[4].GetStatus().GroupID)
 }
@@ -123,6 +125,7 @@ func TestDisksThatReturnAfterAFoundingElectNoLeaderOfTheOldEpoch(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3, 4, 5)
 	disks := []*raftlog.Log{group.stopReplica(3), group.stopReplica(4), group.stopReplica(5)}
 	group.startEmpty(3, 4, 5)
+	group.acceptLoss(1)
 	group.requireSettled()
 
 	absent := group.stopReplica(2)
@@ -131,6 +134,8 @@ func TestDisksThatReturnAfterAFoundingElectNoLeaderOfTheOldEpoch(t *testing.T) {
 	}
 	require.False(t, group.commitEntry())
 	group.restartReplica(2, absent)
+	group.requireWaiting("the logs of servers [3 4 5] are missing")
+	group.acceptLoss(1)
 	group.requireSettled()
 }
 
@@ -143,6 +148,7 @@ func TestAbandonedDiskWithLaterEntriesStopsOnlyItself(t *testing.T) {
 	clear(group.appliedTerms)
 	group.cutLinks()
 	group.startEmpty(1, 2)
+	group.acceptLoss(3)
 	group.requireSettled()
 
 	group.restartReplica(1, abandoned)

@@ -125,6 +125,16 @@ func (group *scriptedGroup) setPlacement(placement Placement) {
 	}
 }
 
+// acceptLoss is the operator's recovery, which continues from the log of sourceID.
+func (group *scriptedGroup) acceptLoss(sourceID uint64) {
+	group.runUntil(5*ticksPerSecond, func() bool { return group.replicas[sourceID].GetStatus().Leader == 0 })
+	group.placement.RecoveryCount++
+	chosen := group.placement
+	chosen.IsRecoverySource = true
+	group.replicas[sourceID].SetPlacement(chosen)
+	group.setPlacement(group.placement)
+}
+
 // cutLinks drops all messages between the two nodes of each link, lower id first, and no others.
 func (group *scriptedGroup) cutLinks(links ...[2]uint64) {
 	group.isDropped = func(message *pb.ReplicaMessage) bool {

@@ -36,6 +36,8 @@ type localReplica struct {
 
 	// raftID identifies this disk for as long as it has lost no vote or acknowledged entry.
 	raftID uint64
+	// retiredIDs is as in pb.ReplicaState. It is replaced, never modified.
+	retiredIDs []*pb.RetiredID
 	// node is nil during a restart of Raft or a suspension, and after a halt or a removal.
 	node *raft.RawNode
 	// These fields mirror node as of its latest Ready. vote and leader are Raft ids.

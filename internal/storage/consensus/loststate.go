@@ -31,18 +31,21 @@ func (f *founding) isBlockedByLostState() bool {
 func (f *founding) describeLostState() string {
 	reason := fmt.Sprintf("server %d has the latest log but no usable record store, and the other running replicas "+
 		"lag too far to replace it; ", f.self.nodeID)
-	if missingNodes := f.listMissingNodes(); len(missingNodes) > 0 {
-		return reason + fmt.Sprintf("start servers %v, or only if their disks are lost, give up the steps that the "+
-			"lagging replicas lack with %s", missingNodes, formatRecoverCommand(missingNodes))
+	missingNodes := f.listMissingNodes()
+	if len(missingNodes) > 0 {
+		reason += fmt.Sprintf("start servers %v, or only if their disks are lost, ", missingNodes)
 	}
-	return reason + fmt.Sprintf("to give up the steps that they lack, stop server %d, move that shard's directory "+
-		"away and restart it", f.self.nodeID)
+	return reason + "give up the steps that the lagging replicas lack with " + formatRecoverCommand(missingNodes)
 }
 
 // observePlacement precedes the change to next. A recovery gives up a log only if the replica was reporting its wait at
 // that time. The operator of an earlier recovery has not accepted this loss.
 func (f *founding) observePlacement(next Placement) {
-	if next.RecoveryCount > f.self.placement.RecoveryCount && f.waitReason != "" && f.isBlockedByLostState() {
+	if next.RecoveryCount <= f.self.placement.RecoveryCount {
+		return
+	}
+	f.isRecoverySource = next.IsRecoverySource && f.self.log.lastIndex > 0
+	if f.waitReason != "" && f.isBlockedByLostState() {
 		f.isLossAccepted, f.replacementCountAtRecovery = true, f.fetcher.replacementCount
 	}
 }

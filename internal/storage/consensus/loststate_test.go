@@ -32,10 +32,8 @@ func (group *scriptedGroup) failFetch(nodeID uint64) {
 }
 
 func (group *scriptedGroup) startRecovery(lostIDs ...uint64) {
-	placement := group.placement
-	placement.AbandonedNodes = lostIDs
-	placement.RecoveryCount++
-	group.setPlacement(placement)
+	group.placement.AbandonedNodes = lostIDs
+	group.acceptLoss(3)
 }
 
 // failFetchAndWait fails the fetch of node 1, if any, and reports whether it gives up its log during the next one.
@@ -97,8 +95,9 @@ func TestAGreatestLogWithoutAStoreIsNotGivenUpWithoutANewRecovery(t *testing.T) 
 			require.False(t, group.commitEntry())
 			status := group.replicas[1].GetStatus()
 			require.False(t, status.IsSuperseded)
-			require.Contains(t, status.WaitReason, "stop server 1, move that shard's directory away")
+			require.Contains(t, status.WaitReason, "that the lagging replicas lack with `outstep cluster recover`")
 
+			require.True(t, group.recoverCluster(group.placement.AbandonedNodes...))
 			clear(group.appliedTerms)
 			group.startEmpty(1)
 			require.True(t, group.commitEntry())

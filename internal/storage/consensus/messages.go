@@ -72,7 +72,7 @@ func (c *Core) handleStatus(message *pb.ReplicaMessage) {
 		c.halt(err)
 	case peer.ownAdmission == admissionRolledBack && message.ToRaftId == self.raftID:
 		self.logger.Warn("the data directory was rolled back: a peer remembers later writes", "peer", peer.nodeID)
-		c.retireRaftID()
+		c.discardRaftID()
 	case peer.nodeID == self.leaderNodeID:
 		if peer.raftID != self.leader || !status.IsLeader && status.Term >= self.term && status.LastTerm >= self.term {
 			c.election.forgetLeader()

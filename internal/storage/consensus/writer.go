@@ -109,7 +109,7 @@ func (w *logWriter) issueWrite(entries []*raftpb.Entry) {
 		RaftId: self.raftID, Term: self.term, Vote: self.vote, Commit: self.commit,
 		TruncatedIndex: self.log.truncatedIndex, LastIndex: self.log.lastIndex,
 		Sequence: w.sequence, StateNumber: w.stateNumber, Watermarks: w.watermarks.encodeForSaving(),
-		FirstDiscardableIndex: w.firstDiscardableIndex,
+		FirstDiscardableIndex: w.firstDiscardableIndex, RetiredIds: self.retiredIDs,
 	}
 	write := raftlog.Write{Entries: entries, State: w.saved}
 	if self.log.history != w.savedHistory {

@@ -34,11 +34,8 @@ func (c *Core) updateReadiness(own *pb.NodeReport, replicas map[int]Replica) {
 // mayMissLocalReplica reports whether the shard may have lost a voter with this server's disk. Only its leader can
 // tell: the map may be stale, and does not show which end of a move votes.
 func (c *Core) mayMissLocalReplica(index int) bool {
-	shard, route, id := c.clusterMap.Shards[index], c.getRoute(index), c.config.NodeID
-	requiredCount := len(shard.NodeIds)
-	if isMoving(shard) {
-		requiredCount = min(requiredCount, len(shard.PreviousNodeIds))
-	}
+	route, id := c.getRoute(index), c.config.NodeID
+	requiredCount := getMinVoterCount(c.clusterMap.Shards[index])
 	if slices.Contains(route.GetVoters(), id) {
 		requiredCount++
 	}
@@ -62,10 +59,11 @@ func (c *Core) assignReplicas(replicas map[int]Replica) (placements map[int]cons
 		} else if _, exists := replicas[index]; !exists {
 			continue
 		}
-		hasExisted := shard.Version > 0 || slices.Contains(c.bootstrappedShards, int32(index))
+		hasExisted := c.hasExisted(index)
 		placements[index] = consensus.Placement{
 			Nodes: shard.NodeIds, MayBootstrap: hasAllReports && !hasExisted, AbandonedNodes: removedIDs,
 			RecoveryCount:     c.clusterMap.RecoveryCount,
+			IsRecoverySource:  shard.SourceBootId == c.config.BootID,
 			PossibleHolders:   c.listPossibleHolders(index, unmappedIDs),
 			IsFoundingDelayed: hasExisted && c.uptime < c.config.FoundingDelay,
 			WitnessedCommit:   c.evidence.commits[clusterShard{c.clusterMap.ClusterId, index}],
@@ -73,6 +71,10 @@ func (c *Core) assignReplicas(replicas map[int]Replica) (placements map[int]cons
 		}
 	}
 	return placements, required
+}
+
+func (c *Core) hasExisted(index int) bool {
+	return c.clusterMap.Shards[index].Version > 0 || slices.Contains(c.bootstrappedShards, int32(index))
 }
 
 // isAwaited reports whether a shard without a leader counts this node as a member. That happens when its replicas are

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 
 	"outstep/internal/pb"
 )
@@ -32,4 +33,11 @@ func (c *Core) BuildFirstMap() (*pb.ClusterMap, error) {
 	first := newInitialMap(layout, c.getServerReport)
 	first.ClusterId = c.config.BootID
 	return first, nil
+}
+
+// IsBootstrapComplete reports whether every initial server knows that each shard has committed an entry.
+func (c *Core) IsBootstrapComplete() bool {
+	return !slices.ContainsFunc(c.layout.NodeIds, func(id uint64) bool {
+		return len(c.reports[id].GetBootstrappedShards()) < c.config.ShardCount
+	})
 }

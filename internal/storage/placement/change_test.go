@@ -43,7 +43,7 @@ func TestCore_RecoverCluster_NeedsEverySurvivorAndFencesTheLost(t *testing.T) {
 		c.advanceTime(time.Second)
 		return err
 	}
-	for index, expected := range []string{"no recovery is needed", "", "shard 0 has no replica"} {
+	for index, expected := range []string{"no recovery is needed", "", "no remaining server has the data of shard 0"} {
 		c.stopNodes(uint64(index + 1))
 		c.advanceTime(2 * time.Second)
 		if err := recoverCluster(true, listNodeIDs(index+1)...); expected == "" {

@@ -203,6 +203,7 @@ func (group *testGroup) getStatus(id uint64) consensus.Status {
 		Role: consensus.Role{
 			Term: uint64(group.electionCount), Leader: group.leader, IsLeading: group.leader == id,
 			IsReady: group.leader != 0 && id != group.learner, IsBootstrapped: true, GroupID: 77,
+			IsWaiting: group.leader == 0, LastTerm: 1, LastIndex: 1,
 		},
 		Membership: consensus.Membership{
 			Voters: group.voters, Members: sortUnion(replaceNode(group.voters, 0, group.learner)),

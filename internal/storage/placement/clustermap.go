@@ -156,6 +156,14 @@ func countActiveServers(clusterMap *pb.ClusterMap) (count int) {
 
 func isMoving(shard *pb.ShardPlacement) bool { return len(shard.PreviousNodeIds) > 0 }
 
+// getMinVoterCount returns the size of the shard's group before or after its move, whichever is less.
+func getMinVoterCount(shard *pb.ShardPlacement) int {
+	if isMoving(shard) {
+		return min(len(shard.NodeIds), len(shard.PreviousNodeIds))
+	}
+	return len(shard.NodeIds)
+}
+
 // isJoining reports whether a replica of the shard is moving to the node.
 func isJoining(shard *pb.ShardPlacement, id uint64) bool {
 	return isMoving(shard) && slices.Contains(shard.NodeIds, id) && !slices.Contains(shard.PreviousNodeIds, id)

@@ -11,8 +11,8 @@ import (
 // ErrPending asks for a retry of a request that depends on what the peers report.
 var ErrPending = errors.New("waiting for the servers")
 
-// RecoverCluster removes lost servers without shard 0, which may have no quorum. It returns the shards that have no
-// quorum. Their replicas then stop waiting for the lost nodes, and continue from the greatest surviving log.
+// RecoverCluster lets each shard without a majority continue from its greatest surviving log, and removes the lost
+// servers, if any. It does not need shard 0, which may have no quorum.
 //
 // Every other server must be up, so that this one has the latest surviving map. The new map has a higher
 // RecoveryCount than any that the lost servers can hold, so one that returns after all adopts it and stops.
@@ -20,14 +20,40 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 	if err := c.checkLostServers(request.LostIds); err != nil {
 		return nil, err
 	}
-	response := &pb.RecoveryResponse{}
-	if !slices.ContainsFunc(request.LostIds, func(id uint64) bool { return !isRemoved(findServer(c.clusterMap, id)) }) {
-		return response, nil
+	next := c.removeLostServers(request.LostIds)
+	response, b := &pb.RecoveryResponse{MemberIds: ListMemberIDs(next)}, newBalancer(next)
+	for index, shard := range next.Shards {
+		sourceID, err := c.findSource(next, index)
+		if err != nil {
+			return nil, err
+		}
+		shard.SourceBootId = 0
+		if c.getRoute(index).GetLeader() == 0 {
+			shard.SourceBootId = c.reports[sourceID].GetBootId()
+		} else if 2*len(listLostNodes(next, shard)) < len(shard.NodeIds) {
+			continue
+		}
+		if err := b.restoreMajority(index); err != nil {
+			return nil, err
+		}
+		response.Shards, response.SourceIds = append(response.Shards, int32(index)), append(response.SourceIds, sourceID)
 	}
+	isNewlyLost := func(id uint64) bool { return !isRemoved(findServer(c.clusterMap, id)) }
+	switch {
+	case len(response.Shards) == 0 && slices.ContainsFunc(request.LostIds, isNewlyLost):
+		return nil, errors.New("every shard has a leader, so no recovery is needed; decommission the lost servers")
+	case len(response.Shards) > 0 && !request.DryRun:
+		c.AdoptMap(next)
+	}
+	return response, nil
+}
+
+// removeLostServers returns a mutable successor of the map.
+func (c *Core) removeLostServers(lostIDs []uint64) *pb.ClusterMap {
 	next := newSuccessor(c.clusterMap)
 	next.RecoveryCount++
 	next.RecoveryId = c.config.BootID + next.RecoveryCount
-	for _, id := range request.LostIds {
+	for _, id := range lostIDs {
 		if index, exists := slices.BinarySearchFunc(next.Servers, id, compareServerID); !exists {
 			next.Servers = slices.Insert(next.Servers, index, &pb.Server{Id: id, Address: c.config.Addresses[id]})
 		}
@@ -38,30 +64,42 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 	for _, survivor := range listMembers(next) {
 		survivor.RecoveryAddress = c.getServerReport(survivor.Id).GetAddress()
 	}
-	b := newBalancer(next)
-	for index, shard := range next.Shards {
-		// A route outlasts its leader's quorum, and a repeated request changes nothing.
-		if c.getRoute(index).GetLeader() != 0 && 2*len(listLostNodes(next, shard)) < len(shard.NodeIds) {
-			continue
+	return next
+}
+
+// findSource returns the shard's leader, or else the survivor that reports the greatest log. The map cannot tell who
+// has one, since a server may have restarted empty.
+func (c *Core) findSource(next *pb.ClusterMap, index int) (sourceID uint64, err error) {
+	shard, route := next.Shards[index], c.getRoute(index)
+	if route.GetLeader() != 0 { // A route outlasts its leader's quorum.
+		followerIDs := slices.DeleteFunc(slices.Clone(route.Voters), func(id uint64) bool {
+			return !IsMember(next, id) || c.lacksReplica(id, index) || c.reports[id].GetWaitingLogs()[int32(index)] != nil
+		})
+		voterCount := max(len(route.Voters), getMinVoterCount(shard))
+		if !slices.Contains(followerIDs, route.Leader) || 2*len(followerIDs) <= voterCount {
+			return 0, fmt.Errorf("%w: the leader of shard %d has yet to step down", ErrPending, index)
 		}
-		if err := b.restoreMajority(index); err != nil {
-			return nil, err
+		return route.Leader, nil
+	}
+	var greatest *pb.LogPosition
+	for _, id := range slices.Concat(shard.NodeIds, ListMemberIDs(next)) {
+		switch last := c.reports[id].GetWaitingLogs()[int32(index)]; {
+		case !IsMember(next, id) || c.lacksReplica(id, index):
+		case last == nil:
+			return 0, fmt.Errorf("%w: node %d has not reported its log of shard %d to node %d",
+				ErrPending, id, index, c.config.NodeID)
+		case greatest.IsBefore(last):
+			sourceID, greatest = id, last
 		}
-		response.Shards = append(response.Shards, int32(index))
 	}
-	if len(response.Shards) == 0 {
-		return nil, errors.New("every shard has a leader, so no recovery is needed; decommission the lost servers")
+	if sourceID == 0 && c.hasExisted(index) {
+		return 0, fmt.Errorf("no remaining server has the data of shard %d; start one that has, "+
+			"or create a new cluster and restore the backups", index)
 	}
-	if !request.DryRun {
-		c.AdoptMap(next)
-	}
-	return response, nil
+	return sourceID, nil
 }
 
 func (c *Core) checkLostServers(lostIDs []uint64) error {
-	if len(lostIDs) == 0 {
-		return errors.New("no lost server was named")
-	}
 	if c.clusterMap == nil || c.uptime < stableUptime {
 		return fmt.Errorf("%w: node %d has not joined the cluster, or has just started", ErrPending, c.config.NodeID)
 	}
@@ -156,10 +194,6 @@ func (b balancer) restoreMajority(index int) error {
 		if involvesNode(shard, server.Id) {
 			holders = append(holders, server.Id)
 		}
-	}
-	if len(holders) == 0 {
-		return fmt.Errorf("shard %d has no replica on the remaining servers; "+
-			"create a new cluster and restore the backups", index)
 	}
 	for {
 		lost := listLostNodes(b.next, shard)

@@ -69,6 +69,7 @@ func TestAServerThatWasAddedToACopyCannotRemoveOneOfTheOriginal(t *testing.T) {
 	c.stopNodes(1, 2, 3)
 	c.nodes[1].config.Addresses, c.nodes[2].config.Addresses = addresses, addresses
 	c.groups[0].voters = []uint64{3} // Copies do not vote.
+	c.setWaitingLog(1, 9)
 	c.startNodes(1, 2)
 	c.advanceTime(stableUptime)
 	_, err := c.nodes[1].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{3}})

@@ -28,7 +28,7 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 			CorruptShards: map[int32]string{}, CorruptionCount: input.CorruptionCount,
 			WaitReasons: map[int32]string{}, UnverifiedShards: map[int32]string{},
 		},
-		OutsiderIds: c.listOutsiderIDs(),
+		OutsiderIds: c.listOutsiderIDs(), BootId: c.config.BootID, WaitingLogs: map[int32]*pb.LogPosition{},
 	}
 	bootstrapped := slices.Clone(c.bootstrappedShards)
 	for shard, replica := range input.Replicas {
@@ -42,6 +42,9 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 		}
 		if replica.WaitReason != "" {
 			own.Server.WaitReasons[int32(shard)] = replica.WaitReason
+		}
+		if replica.IsWaiting {
+			own.WaitingLogs[int32(shard)] = &pb.LogPosition{Term: replica.LastTerm, Index: replica.LastIndex}
 		}
 		if !replica.IsReady {
 			own.Server.UnreadyShards = append(own.Server.UnreadyShards, int32(shard))

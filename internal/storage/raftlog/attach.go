@@ -77,7 +77,7 @@ func (l *Log) continueFrom(applied Applied) (Alignment, error) {
 			Commit: applied.Index, TruncatedIndex: applied.Index, LastIndex: applied.Index,
 		}})
 	}
-	return Unlogged, l.RetireRaftID()
+	return Unlogged, l.Save(Write{State: clearRaftID(l.state, false)})
 }
 
 // isExtendedBy reports whether the entries up to lastIndex of history include all that the log knows to be committed.

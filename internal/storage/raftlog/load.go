@@ -29,9 +29,10 @@ func (l *Log) load() error {
 		return err
 	}
 	isAdopted := l.end.frameChecksum == adoptedChecksum && !l.hadEndFile
-	isProven := condition == endOriginal && (l.matchesEnd || isAdopted)
-	if hasRaftID := l.state.RaftId != 0 || l.state.LegacyIsVoter; hasRaftID && !isProven {
-		if err := l.appendFrame(Write{State: clearRaftID(l.state)}); err != nil {
+	isComplete := condition != endLost && (l.matchesEnd || isAdopted)
+	hasRaftID := l.state.RaftId != 0 || l.state.LegacyIsVoter || len(l.state.RetiredIds) > 0
+	if hasRaftID && (!isComplete || condition == endCopied) {
+		if err := l.appendFrame(Write{State: clearRaftID(l.state, isComplete)}); err != nil {
 			return datadir.WrapIOError("writing the Raft log", err)
 		}
 		l.isEndUnknown = true

@@ -164,13 +164,19 @@ func (l *Log) Save(writes ...Write) error {
 	return datadir.WrapIOError("writing the Raft log", err)
 }
 
-// RetireRaftID makes the replica join its shard as a new member. It keeps the entries.
+// RetireRaftID makes the replica of a copied log join its shard as a new member. It keeps the entries.
 func (l *Log) RetireRaftID() error {
-	return l.Save(Write{State: clearRaftID(l.state)})
+	return l.Save(Write{State: clearRaftID(l.state, true)})
 }
 
-func clearRaftID(state *pb.ReplicaState) *pb.ReplicaState {
+// clearRaftID also clears the retired ids unless isComplete, which means that the log is not known to have lost a write.
+func clearRaftID(state *pb.ReplicaState, isComplete bool) *pb.ReplicaState {
 	state = proto.CloneOf(state)
+	if !isComplete {
+		state.RetiredIds = nil
+	} else if state.RaftId != 0 || state.LegacyIsVoter {
+		state.RetiredIds = append(state.RetiredIds, &pb.RetiredID{RaftId: state.RaftId, Sequence: state.Sequence})
+	}
 	state.RaftId, state.LegacyIsVoter = 0, false
 	return state
 }

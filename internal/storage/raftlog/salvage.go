@@ -156,6 +156,7 @@ func recoverState(frames []frame, maxSerial uint64) (*pb.ReplicaState, *pb.LogHi
 	}
 	state := proto.CloneOf(known.state)
 	state.RaftId, state.LegacyIsVoter, state.Vote = 0, false, 0
+	state.RetiredIds = nil
 	state.Term, state.StateNumber, state.Watermarks = last.state.Term, last.state.StateNumber, last.state.Watermarks
 	return state, history
 }

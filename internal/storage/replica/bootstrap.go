@@ -22,14 +22,11 @@ func (c *controller[M]) InitCluster(ctx context.Context, request *emptypb.Empty)
 	if response == nil && err == nil {
 		return rpc.NewClusterServiceClient(c.host.config.GetConnection(bootstrapNodeID)).InitCluster(ctx, request)
 	}
-	// A shard's first election needs every server, so the caller should not stop one before that.
+	// A shard's first election needs every server, and one that has not learned of it could allow another.
 	ctx, cancel := context.WithTimeout(ctx, firstElectionTimeout)
 	defer cancel()
-	for response.GetIsCreated() {
-		report, changed := c.host.reporter.outgoing.load()
-		if len(report.BootstrappedShards) == c.host.config.ShardCount || !contexts.Receive(ctx, changed) {
-			break
-		}
+	for isComplete := !response.GetIsCreated(); !isComplete && contexts.Sleep(ctx, time.Millisecond); {
+		c.host.reporter.useCore(func(core *placement.Core) { isComplete = core.IsBootstrapComplete() })
 	}
 	return response, err
 }

@@ -351,6 +351,14 @@ func initCluster[M statemachine.StateMachine](t testing.TB, host *Host[M]) {
 	}, testTimeout, time.Millisecond)
 }
 
+// recoverShards requires that a shard waits for the command.
+func recoverShards[M statemachine.StateMachine](t testing.TB, host *Host[M]) {
+	require.Eventually(t, func() bool {
+		response, err := host.controller.RecoverCluster(context.Background(), &pb.RecoveryRequest{})
+		return err == nil && len(response.Shards) > 0
+	}, testTimeout, 10*time.Millisecond)
+}
+
 func (c *testCluster) waitForExit(id uint64) error {
 	node := c.nodes[id]
 	defer node.cancel()

@@ -124,8 +124,9 @@ func (c *controller[M]) RecoverCluster(
 	if err != nil {
 		return nil, convertRefusal(err)
 	}
-	if !request.DryRun {
-		slog.Warn("recovering from a lost majority", "lost_servers", request.LostIds, "shards", response.Shards)
+	if !request.DryRun && len(response.Shards) > 0 {
+		slog.Warn("recovering from a lost majority", "lost_servers", request.LostIds, "shards", response.Shards,
+			"sources", response.SourceIds)
 		c.host.reporter.isStale.Notify()
 	}
 	return response, nil

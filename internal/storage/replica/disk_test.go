@@ -88,6 +88,7 @@ func TestHost_SeveralRecoveringReplicasAdoptTheGreatestLog(t *testing.T) {
 	c.stop(1, 2)
 	c.wipe(1, 2)
 	c.start(1, 2)
+	recoverShards(t, c.nodes[3].host)
 	c.write(0, 10)
 	c.requireConverged()
 }

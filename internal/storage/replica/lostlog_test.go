@@ -25,6 +25,7 @@ func TestFounding_ContinuesFromAStoreWhoseLogIsLost(t *testing.T) {
 	t.Parallel()
 	c := stopWithStepsInOneStore(t)
 	c.start(1, 2, 3)
+	recoverShards(t, c.hosts[1])
 	c.requireIntact()
 	c.saveSteps(1)
 	c.requireIntact()

@@ -42,6 +42,9 @@ func TestRepair_DamagedSurvivorRestoresTheQuorum(t *testing.T) {
 				c.network.wipe(2)
 			}
 			c.start(1, 2, 3)
+			if !isLagging {
+				recoverShards(t, c.hosts[1])
+			}
 
 			c.saveSteps(1)
 			for _, host := range c.hosts {
@@ -99,5 +102,6 @@ func TestRepair_DamagedStoreWhoseLogIsLostContinues(t *testing.T) {
 	c := stopWithStepsInOneStore(t)
 	c.removeFiles(2, blobFiles)
 	c.start(1, 2, 3)
+	recoverShards(t, c.hosts[1])
 	c.saveSteps(1)
 }

@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/raftlog"
+)
+
+// requireWaiting requires that nothing is committed, that no log gets an epoch, and that some replica gives reason.
+func (group *scriptedGroup) requireWaiting(reason string) {
+	group.t.Helper()
+	countEpochs := func() (count int) {
+		for _, replica := range group.listRunning() {
+			count += len(replica.self.log.history.Epochs)
+		}
+		return count
+	}
+	epochCount, reasons := countEpochs(), ""
+	require.False(group.t, group.commitEntry())
+	require.Equal(group.t, epochCount, countEpochs())
+	for _, replica := range group.listRunning() {
+		reasons += replica.GetStatus().WaitReason
+	}
+	require.Contains(group.t, reasons, reason)
+}
+
+// stopAfterCommitWithout returns the disks by node id. That of laggingID lacks the last entry.
+func (group *scriptedGroup) stopAfterCommitWithout(laggingID uint64) map[uint64]*raftlog.Log {
+	disks := map[uint64]*raftlog.Log{laggingID: group.stopReplica(laggingID)}
+	require.True(group.t, group.commitEntry())
+	for _, replica := range group.listRunning() {
+		disks[replica.self.nodeID] = group.stopReplica(replica.self.nodeID)
+	}
+	return disks
+}
+
+func TestAShardWaitsForMissingLogsAndContinuesWholeWhenOneReturns(t *testing.T) {
+	for name, restart := range map[string]func(*scriptedGroup, uint64, *raftlog.Log){
+		"original": (*scriptedGroup).restartReplica, "copy": (*scriptedGroup).restartAsCopy,
+	} {
+		t.Run(name, func(t *testing.T) {
+			group := startScriptedGroup(t, 1, 2, 3)
+			disks := group.stopAfterCommitWithout(3)
+			group.startEmpty(1, 2)
+			restart(group, 3, disks[3])
+			group.requireWaiting("the logs of servers [1 2] are missing")
+			restart(group, 2, disks[2])
+			group.requireSettled()
+		})
+	}
+}
+
+func TestMovedLogsStillCountAfterManyRestarts(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	disks := group.stopAfterCommitWithout(3)
+	group.restartAsCopy(1, disks[1])
+	for range 3 * maxRetiredCount {
+		group.replicas[1].writer.issueWrite(nil)
+		group.runTicks(1)
+		group.restartReplica(1, group.stopReplica(1))
+	}
+	require.LessOrEqual(t, len(disks[1].GetState().RetiredIds), maxRetiredCount+2)
+	group.startEmpty(2)
+	group.restartAsCopy(3, disks[3])
+	group.requireSettled()
+	group.runTicks(2 * ticksPerSecond)
+	require.Empty(t, disks[1].GetState().RetiredIds)
+}
+
+func TestCopiesThatAPeerKnowsToBeOldAreNoMajority(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	oldDisks := []*raftlog.Log{group.cloneDisk(group.replicas[1].disk), group.cloneDisk(group.replicas[2].disk)}
+	require.True(t, group.commitEntry())
+	group.runTicks(2 * ticksPerSecond)
+	disks := group.stopAfterCommitWithout(3)
+	group.restartReplica(3, disks[3])
+	for _, restart := range []func(uint64, *raftlog.Log){group.restartAsCopy, group.restartReplica} {
+		for index, disk := range oldDisks {
+			restart(uint64(index+1), group.cloneDisk(disk))
+		}
+		group.requireWaiting("the logs of servers [1 2] are missing, damaged or outdated")
+	}
+	group.restartReplica(1, disks[1])
+	group.requireSettled()
+}
+
+func TestCopiesThatLackAWitnessedCommitWaitForOneRecovery(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.placement.WitnessedCommit = &pb.LogPosition{Term: 50, Index: 100}
+	copyAll := func() {
+		for id := uint64(1); id <= 3; id++ {
+			group.restartAsCopy(id, group.stopReplica(id))
+		}
+	}
+	copyAll()
+	group.requireWaiting("a worker has seen later steps")
+	group.acceptLoss(1)
+	group.requireSettled()
+	copyAll()
+	group.requireSettled()
+}
+
+func TestARecoveryCoversOneLossAndOnlyWhileItsSourceIsPresent(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.startEmpty(1, 2)
+	group.acceptLoss(3)
+	group.requireSettled()
+	group.startEmpty(1, 2)
+	group.requireWaiting("leaves no majority")
+
+	group = startScriptedGroup(t, 1, 2, 3, 4, 5)
+	group.startEmpty(1, 2, 3)
+	group.acceptLoss(4)
+	group.startEmpty(4)
+	group.requireWaiting("leaves no majority")
+}
+
+func TestARecoveryThatHasSavedItsEntrySurvivesACrashOfAllReplicas(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.startEmpty(1, 2)
+	group.acceptLoss(3)
+	require.True(t, group.runUntil(5*ticksPerSecond, func() bool {
+		return len(group.replicas[3].disk.GetContents().History.Epochs) == 2
+	}))
+	for id := uint64(1); id <= 3; id++ {
+		group.restartReplica(id, group.stopReplica(id))
+	}
+	require.Zero(t, group.replicas[1].self.log.lastIndex)
+	group.requireSettled()
+}
+
+func TestCopiesOfMigratedLogsContinue(t *testing.T) {
+	group := newScriptedGroup(t, 1, 2, 3)
+	group.restartAsCopy(1, group.createLegacyDisk(1, 3, true))
+	group.restartAsCopy(2, group.createLegacyDisk(2, 5, true))
+	group.startEmpty(3)
+	group.requireSettled()
+}
