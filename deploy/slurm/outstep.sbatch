@@ -10,6 +10,7 @@ umask 077
 usage="usage: sbatch outstep.sbatch SCENARIO RUN_ID"
 scenario=${1:?$usage} run_id=${2:?$usage}
 : "${SERVER_COUNT:=4}" "${SLOTS:=64}" "${BASE_PORT:=7400}" "${LOCAL_DIRECTORY:=}" "${BACKUP_SECONDS:=3600}"
+: "${OUTAGE_SECONDS:=600}"
 
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if ((SERVER_COUNT < 3 || SERVER_COUNT > ${#hosts[@]})); then
@@ -44,7 +45,8 @@ fi
 job_directory=$(mktemp -d "$PWD/outstep-$SLURM_JOB_ID-XXXXXX")
 data_prefix=${LOCAL_DIRECTORY:-$PWD/$run_id.data}/${job_directory##*/}
 tls=(--tls-ca "$job_directory/server.pem")
-step_flags=(--overlap --nodes=1 --ntasks=1 "--cpus-per-task=$SLURM_CPUS_PER_TASK")
+# Without --export, srun would repeat that flag of sbatch, and could drop the token and PATH.
+step_flags=(--export=ALL --overlap --nodes=1 --ntasks=1 "--cpus-per-task=$SLURM_CPUS_PER_TASK")
 server_hosts=("${hosts[@]:0:SERVER_COUNT}") server_pids=() worker_pids=() peers=""
 is_continued=false status="" lost_amounts="" limits=""
 # known_limits has each amount that the run may have unless an operator has changed its budgets.
@@ -81,7 +83,7 @@ assign_hosts() {
 
 run_on_server_host() { srun "${step_flags[@]}" --immediate=30 "--nodelist=${server_hosts[$1 - 1]}" "${@:2}"; }
 
-# load_previous_cluster adopts the cluster of a job that died, unless its data directories are on other nodes.
+# load_previous_cluster adopts the cluster of a job that died. It ends this job if the data is on other nodes.
 load_previous_cluster() {
 	local id identity exit_status missing_count=0
 	# shellcheck source=/dev/null
@@ -101,9 +103,10 @@ load_previous_cluster() {
 		missing_count=$((missing_count + (exit_status == 66)))
 	done
 	if ((missing_count > (${#server_hosts[@]} < 5 ? 1 : 2))); then # A majority of the replicas may be missing.
-		echo "This job's nodes lack $previous_data_prefix-*, so the steps since the last backup are repeated." >&2
-		server_hosts=("${hosts[@]:0:SERVER_COUNT}")
-		return
+		echo "This job's nodes lack $previous_data_prefix-*, which job $previous_job_id left with saved steps." \
+			"Submit again with --nodelist=${previous_hosts// /,}. Only if that data is lost, move $cluster_file away;" \
+			"the steps since the last backup are then paid for again, and may get other responses." >&2
+		exit 2
 	fi
 	identity=$(get_file_identity "$backup_file")
 	if [[ -n $identity && $previous_backup_identities != *" $identity "* ]]; then
@@ -119,7 +122,7 @@ load_previous_cluster() {
 
 start_step() {
 	local name=$1 host=$2
-	srun "${step_flags[@]}" "--nodelist=$host" outstep "${@:3}" "${tls[@]}" &>"$job_directory/$name.log" &
+	srun "${step_flags[@]}" "--nodelist=$host" outstep "${@:3}" "${tls[@]}" &>>"$job_directory/$name.log" &
 }
 
 # stop_processes repeats SIGTERM every 10 s, because bash can lose a signal between its fork and exec.
@@ -173,18 +176,28 @@ start_servers() {
 	done
 }
 
-has_server_exited() { ! kill -0 "${server_pids[$1 - 1]}" 2>/dev/null; }
+has_exited() { ! jobs -pr | grep -Fx "$1" >/dev/null; }
 
-# A job that died can hold a port until Slurm kills it, and a lock until its lease on the shared file system expires.
-# So in its first 10 minutes, a job restarts the exited servers of a continued cluster every 10 s.
-next_restart_time=0
-restart_servers() {
+start_worker() {
+	start_step "worker-$1" "${hosts[$1 - 1]}" worker --slots "$SLOTS"
+	worker_pids[$1 - 1]=$!
+}
+
+# restart_steps restarts the exited servers and workers every 10 s. Besides crashes, that covers a job that died, which
+# can hold a port until Slurm kills it, and a lock until its lease on the shared file system expires.
+next_restart_time=0 worker_time=0
+restart_steps() {
 	local id
-	$is_continued && ((SECONDS >= next_restart_time && SECONDS < 600)) || return 0
-	for ((id = 1; id <= SERVER_COUNT; id++)); do
-		if has_server_exited "$id"; then
-			start_server "$id"
-			next_restart_time=$((SECONDS + 10))
+	((SECONDS >= next_restart_time)) || return 0
+	next_restart_time=$((SECONDS + 10))
+	for id in "${!server_pids[@]}"; do
+		! has_exited "${server_pids[id]}" || start_server $((id + 1))
+	done
+	for id in "${!worker_pids[@]}"; do
+		if has_exited "${worker_pids[id]}"; then
+			start_worker $((id + 1))
+		else
+			worker_time=$SECONDS
 		fi
 	done
 }
@@ -195,7 +208,7 @@ wait_for_cluster() {
 	until { $is_continued || outstep cluster init "${tls[@]}" --timeout 2s; } &>"$job_directory/startup.log" &&
 		outstep runs "${tls[@]}" --timeout 2s &>"$job_directory/startup.log"; do
 		for ((id = 1; id <= SERVER_COUNT; id++)); do
-			if ! $is_continued && has_server_exited "$id"; then
+			if ! $is_continued && has_exited "${server_pids[id - 1]}"; then
 				echo "Server $id exited on ${server_hosts[id - 1]} before the cluster was ready:" >&2
 				tail "$job_directory/server-$id.log" >&2
 				return 1
@@ -205,15 +218,14 @@ wait_for_cluster() {
 			tail "$job_directory"/*.log >&2
 			return 1
 		fi
-		restart_servers
+		! $is_continued || restart_steps
 	done
 }
 
 start_workers() {
 	local id
 	for ((id = 1; id <= ${#hosts[@]}; id++)); do
-		start_step "worker-$id" "${hosts[id - 1]}" worker --slots "$SLOTS"
-		worker_pids+=($!)
+		start_worker "$id"
 	done
 }
 
@@ -351,14 +363,29 @@ is_near_time_limit() {
 
 is_stopping() { $is_stop_requested || is_near_time_limit; }
 
-# follow_run returns once the run starts no more calls. Errors do not end it, since the cluster heals.
+# end_after_outage frees the nodes once no worker has stayed up, or no server has answered, for OUTAGE_SECONDS.
+end_after_outage() {
+	((SECONDS - $1 >= OUTAGE_SECONDS)) || return 0
+	tail "$job_directory"/*.log >&2
+	echo "Ending the job, because $2 for $OUTAGE_SECONDS s. The next job continues with every saved step." >&2
+	return 1
+}
+
+# follow_run returns once the run starts no more calls. Short outages do not end it, since the cluster heals.
 follow_run() {
-	local backup_time=$SECONDS
+	local backup_time=$SECONDS status_time=$SECONDS
+	worker_time=$SECONDS
 	while true; do
-		restart_servers
-		if ! status=$(run_command status "$run_id" --json); then
+		restart_steps
+		# worker_time is up to 10 s old. The servers still work then, so the job can end with a backup.
+		$is_stop_requested || end_after_outage $((worker_time + 10)) "no worker has stayed up" || is_stop_requested=true
+		if ! status=$(outstep status "$run_id" --json "${tls[@]}" --timeout 5s); then
+			end_after_outage "$status_time" "no server has answered" || exit 1
 			sleep 2
-		elif adopt_budgets; then
+			continue
+		fi
+		status_time=$SECONDS
+		if adopt_budgets; then
 			echo "Continuing with the budgets that were submitted during this job."
 		elif [[ $(read_field reason <<<"$status") == "the budget for "*" is reached"* ]] && ! is_stopping; then
 			# A resume is refused until the limits allow a call.

@@ -191,7 +191,8 @@ func TestTheSlurmScriptContinuesWithinTheBudgetAfterAJobDies(t *testing.T) {
 			<-job.exited
 			site.waitForFreePorts()
 			close(release)
-			require.NoError(t, os.RemoveAll(site.localDirectory), "the next job gets other nodes")
+			require.NoError(t, os.RemoveAll(site.localDirectory), "the nodes' disks are lost")
+			require.NoError(t, os.Remove(filepath.Join(site.submitDirectory, "town.cluster")))
 
 			site.startJob(scenarioPath, "town").requireExit(1, "is reached")
 			require.LessOrEqual(t, callCount.Load(), int64(stepCount))

@@ -2,37 +2,34 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"outstep/test/fixtures/knownbug"
 )
 
-// runJobAfterLosingLocalDisks kills a job in step 2 of 2, erases LOCAL_DIRECTORY, and returns the next job at its exit.
-func runJobAfterLosingLocalDisks(t *testing.T, modelSettings string) (*mockModel, *process) {
+func TestASlurmJobOnOtherNodesKeepsTheStepsAndBudgetInLocalDirectory(t *testing.T) {
 	site := newSlurmSite(t)
 	site.variables = []string{"BACKUP_SECONDS=3600", "BUDGET_PARTS=1"}
 	model, release := startHoldingModel(t, 2)
-	scenarioPath := editScenario(t, model.writeScenario(t, 2, buildAgentLines(1)...), "kind: http", modelSettings)
+	scenarioPath := editScenario(t, model.writeScenario(t, 2, buildAgentLines(1)...),
+		"kind: http", "kind: http\n  budget: {calls: 100}")
 	job := site.startJob(scenarioPath, "town")
 	model.waitForCalls(t, 2)
 	site.killJob(job)
 	close(release)
-	require.NoError(t, os.RemoveAll(site.localDirectory))
-	job = site.startJob(scenarioPath, "town")
-	waitUntil(t, "the second job exits", job.hasExited)
-	return model, job
-}
+	readRecords := func() string {
+		return site.startShell("-c", "cat town.cluster town.spent; ls town.*").requireExit(0)
+	}
+	expected, otherNodes := readRecords(), filepath.Join(t.TempDir(), "local")
 
-func TestASlurmJobOnOtherNodesKeepsTheStepsInLocalDirectory(t *testing.T) {
-	model, job := runJobAfterLosingLocalDisks(t, "kind: http")
-	job.requireExit(0)
-	require.Equal(knownbug.ExpectFailure(t), 2, model.getCalls()[2].Step, "the step of the second job's first call")
-}
+	require.NoError(t, os.Rename(site.localDirectory, otherNodes))
+	site.startJob(scenarioPath, "town").requireExit(2, "--nodelist=localhost,localhost,localhost,localhost")
+	require.Len(t, model.getCalls(), 2)
+	require.Equal(t, expected, readRecords())
 
-func TestASlurmJobOnOtherNodesKeepsTheUnspentPartOfABudget(t *testing.T) {
-	_, job := runJobAfterLosingLocalDisks(t, "kind: http\n  budget: {calls: 100}")
-	require.NotContains(knownbug.ExpectFailure(t), job.stderr.String(), "may have spent a whole budget")
-	job.requireExit(0)
+	require.NoError(t, os.Rename(otherNodes, site.localDirectory))
+	site.startJob(scenarioPath, "town").requireExit(0)
+	require.Len(t, model.getCalls(), 3)
+	require.Equal(t, 2, model.getCalls()[2].Step, "the step of the last job's first call")
 }
