@@ -27,5 +27,7 @@ kind: PodDisruptionBudget
 metadata: {name: servers, namespace: outstep}
 spec:
   maxUnavailable: 1
+  # Otherwise no pod could be replaced while all are unready, as after a wrong image.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {app: outstep-server}

@@ -33,6 +33,11 @@ func TestTheServerUnitCannotReadModelCredentials(t *testing.T) {
 	}
 }
 
+func TestTheServerUnitCanWriteToTheDocumentedSpareDisk(t *testing.T) {
+	path := findInFile(t, "docs/operations/resources.md", `mv "\$shard/log" "([^$]+)/`)
+	require.Equal(t, "-"+path, readAssignments(t, "outstep-server.service")["ReadWritePaths"])
+}
+
 func TestEachUnitUsesOnlyDefinedVariablesAndFlags(t *testing.T) {
 	for _, command := range []string{"server", "worker"} {
 		unit := readAssignments(t, "outstep-"+command+".service")

@@ -29,6 +29,7 @@ type manifest struct {
 		PublishNotReadyAddresses bool                  `yaml:"publishNotReadyAddresses"`
 		UpdateStrategy           struct{ Type string } `yaml:"updateStrategy"`
 		MaxUnavailable           int                   `yaml:"maxUnavailable"`
+		EvictionPolicy           string                `yaml:"unhealthyPodEvictionPolicy"`
 		Selector                 map[string]any
 		Template                 struct {
 			Spec struct{ Containers []struct{ Args []string } }
@@ -115,6 +116,18 @@ func TestOnlyEvictionsWithinTheDisruptionBudgetUpdateTheKubernetesServers(t *tes
 	require.Equal(t, "OnDelete", servers.Spec.UpdateStrategy.Type)
 	require.Equal(t, 1, budget.Spec.MaxUnavailable)
 	require.Equal(t, servers.Spec.Selector, budget.Spec.Selector)
+	require.Equal(t, "AlwaysAllow", budget.Spec.EvictionPolicy, "an update must be able to replace unready pods")
+}
+
+func TestUpdateServersFailsIfThePodsStayUnready(t *testing.T) {
+	t.Parallel()
+	tools := t.TempDir()
+	kubectl := writeFile(t, tools, "kubectl", `#!/bin/sh
+case "$*" in *statefulset*) echo 2,2,revision,3,3,, ;; esac`)
+	require.NoError(t, os.Chmod(kubectl, 0o700))
+	command := exec.Command("bash", "../../deploy/kubernetes/update-servers")
+	command.Env = append(os.Environ(), "PATH="+tools+":"+os.Getenv("PATH"), "TIMEOUT_SECONDS=1")
+	startProcess(t, command).requireExit(1, "no progress for 1 s")
 }
 
 func TestServerIDZeroIsRefusedWithTheFix(t *testing.T) {

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -75,6 +77,21 @@ func TestAServerStopsAmongAMajorityOfTheFirstRelease(t *testing.T) {
 	startOutstep(t, "server", "--id", "1", "--data-dir", t.TempDir(), "--listen", address,
 		"--peers", fmt.Sprintf("1=%s,2=%s,3=%s", address, second.address, third.address)).
 		requireExit(1, "a majority of the cluster refuses this server", "replication protocol 1, not 2")
+}
+
+func TestAServerLeavesItsDirectoryUnchangedWhileAPeerRunsAnotherRelease(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(extractArchive(t, "format-4.zip"), "server-1")
+	hashFiles := func() string {
+		command := exec.Command("sh", "-c", "find . -type f ! -name LOCK | sort | xargs cksum")
+		command.Dir = directory
+		return startProcess(t, command).requireExit(0)
+	}
+	expected := hashFiles()
+	peers := fmt.Sprintf("1=%s,2=%s,3=%s", reserveAddress(t), startFirstReleaseServer(t).address, reserveAddress(t))
+	startOutstep(t, "server", "--id", "1", "--data-dir", directory, "--peers", peers, "--shards", "2").
+		requireExit(1, "not upgraded, because node 2 runs another release")
+	require.Equal(t, expected, hashFiles())
 }
 
 func TestAServerRefusesWorkersAndPeersOfTheFirstRelease(t *testing.T) {

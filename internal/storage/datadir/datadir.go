@@ -111,6 +111,9 @@ func describeFormat() string {
 	return fmt.Sprintf(formatLine+formatHint+formatLine, formatVersion, formatVersion)
 }
 
+// HasOlderFormat reports whether an earlier release can still open the directory.
+func (d *Directory) HasOlderFormat() bool { return d.version != 0 && d.version < formatVersion }
+
 // HasLegacyLogs reports whether the directory's last server wrote Raft logs without END files.
 func (d *Directory) HasLegacyLogs() bool { return d.version != 0 && d.version < firstEndFileVersion }
 

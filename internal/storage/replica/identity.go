@@ -1,18 +1,29 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/pb"
+	"outstep/internal/rpc"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/raftlog"
 )
+
+// releaseCheckTimeout delays an upgrade if a peer is unreachable, or is making the same check.
+const releaseCheckTimeout = time.Second
 
 // identity is what a data directory says about its server.
 type identity struct {
@@ -61,6 +72,11 @@ func (h *Host[M]) openLog(shard int) (*raftlog.Log, error) {
 
 // upgradeFormat adopts the logs first, so that a crash during the upgrade retires no Raft id.
 func (h *Host[M]) upgradeFormat(shards []int) error {
+	if h.directory.HasOlderFormat() {
+		if err := h.checkPeerReleases(); err != nil {
+			return err
+		}
+	}
 	if h.directory.HasLegacyLogs() {
 		for _, shard := range shards {
 			if err := raftlog.AdoptLegacyLog(h.config.FS, h.directory.GetLogPath(shard)); err != nil {
@@ -69,6 +85,28 @@ func (h *Host[M]) upgradeFormat(shards []int) error {
 		}
 	}
 	return h.directory.UpgradeFormat()
+}
+
+// checkPeerReleases fails if a running peer speaks another protocol. This server could not join it, and after an
+// upgrade the previous release could not open the directory either. Peers that do not answer are being upgraded too.
+func (h *Host[M]) checkPeerReleases() error {
+	ctx, cancel := context.WithTimeout(transport.WithAnyCluster(context.Background()), releaseCheckTimeout)
+	defer cancel()
+	var checks errgroup.Group
+	for id := range h.getState().Addresses {
+		if id == h.config.NodeID {
+			continue
+		}
+		checks.Go(func() error {
+			_, err := rpc.NewClusterServiceClient(h.config.GetConnection(id)).GetClusterHealth(ctx, &emptypb.Empty{})
+			if status.Code(err) != codes.Unimplemented {
+				return nil
+			}
+			return fmt.Errorf("it was not upgraded, because node %d runs another release (%s); "+
+				"stop all servers before you start the new release", id, status.Convert(err).Message())
+		})
+	}
+	return checks.Wait()
 }
 
 func (h *Host[M]) isCopy(record *pb.NodeRecord) (bool, error) {
