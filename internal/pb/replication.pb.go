@@ -913,8 +913,6 @@ type ReplicaState struct {
 	Watermarks []*PeerWatermark `protobuf:"bytes,11,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// Names the state machine's directory. Grows with every installed checkpoint.
 	StateNumber uint64 `protobuf:"varint,9,opt,name=state_number,json=stateNumber,proto3" json:"state_number,omitempty"`
-	// No entry from this index on has user data. 0, as before data directory 4, stands for last_index + 1.
-	FirstDiscardableIndex uint64 `protobuf:"varint,15,opt,name=first_discardable_index,json=firstDiscardableIndex,proto3" json:"first_discardable_index,omitempty"`
 	// The earlier Raft ids whose log this one continues without a known loss, oldest first. From data directory 6.
 	RetiredIds []*RetiredID `protobuf:"bytes,16,rep,name=retired_ids,json=retiredIds,proto3" json:"retired_ids,omitempty"`
 	// Data directory 2 has these in place of raft_id and watermarks. Its Raft ids are node ids.
@@ -1013,13 +1011,6 @@ func (x *ReplicaState) GetWatermarks() []*PeerWatermark {
 func (x *ReplicaState) GetStateNumber() uint64 {
 	if x != nil {
 		return x.StateNumber
-	}
-	return 0
-}
-
-func (x *ReplicaState) GetFirstDiscardableIndex() uint64 {
-	if x != nil {
-		return x.FirstDiscardableIndex
 	}
 	return 0
 }
@@ -1700,7 +1691,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18( \x01(\bR\tisDamaged\x12\x1f\n" +
 	"\vis_verified\x18) \x01(\bR\n" +
-	"isVerified\"\xff\x03\n" +
+	"isVerified\"\xcd\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1715,11 +1706,10 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"watermarks\x18\v \x03(\v2\x19.outstep.v1.PeerWatermarkR\n" +
 	"watermarks\x12!\n" +
 	"\fstate_number\x18\t \x01(\x04R\vstateNumber\x126\n" +
-	"\x17first_discardable_index\x18\x0f \x01(\x04R\x15firstDiscardableIndex\x126\n" +
 	"\vretired_ids\x18\x10 \x03(\v2\x15.outstep.v1.RetiredIDR\n" +
 	"retiredIds\x12&\n" +
 	"\x0flegacy_is_voter\x18\x06 \x01(\bR\rlegacyIsVoter\x12<\n" +
-	"\flegacy_peers\x18\b \x03(\v2\x19.outstep.v1.PeerWatermarkR\vlegacyPeers\"@\n" +
+	"\flegacy_peers\x18\b \x03(\v2\x19.outstep.v1.PeerWatermarkR\vlegacyPeersJ\x04\b\x0f\x10\x10\"@\n" +
 	"\tRetiredID\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"X\n" +

@@ -65,9 +65,10 @@ var membershipBugs = []caseBug{
 		"missing_volumes", oneOnThree, "continues without a majority",
 	},
 	{
-		plantBug("founding_is_final", replaceCode("storage/consensus", "branch.go",
-			"c.writer.firstDiscardableIndex <= foundingIndex", "false")),
-		"newer_disks_return", fiveOnFive, "exited unexpectedly",
+		plantBug("old_copies_count", replaceCode("storage/consensus", "majority.go",
+			"known.sequence <= id.Sequence", "true"),
+			replaceCode("storage/consensus", "majority.go", "f.self.placement.isContradictedBy(greatest)", "false")),
+		"newer_disks_return", fiveOnFive, "a shard waits for the newer disks",
 	},
 	{
 		&binary{name: "no_suspension", mainPackage: faultyServerPackage, substitutions: []substitution{

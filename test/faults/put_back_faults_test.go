@@ -5,8 +5,6 @@ package faults
 import (
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"outstep/test/faults/cluster"
 )
 
@@ -23,8 +21,8 @@ var putBackCases = []targetedFault{
 }
 
 // buildPutBackFault rolls back servers 3 to 5, and then follows the manual: it stops all servers, applies putBack to
-// those three, and starts the servers 3 s apart in startOrder. Server 2 lags at the rollback, so the epoch that it
-// founds with the old disks lacks saved steps. The rollback is undone, so every one of them must return.
+// those three, and starts the servers 3 s apart in startOrder. Server 2 lags at the rollback, so an epoch with the old
+// disks would lack saved steps. The shards must wait instead, and every step must return without a command.
 func buildPutBackFault(name string, putBack func(*cluster.Process), startOrder ...int) fault {
 	return fault{name, func(h *harness) {
 		keptStep := backUpStoppedCluster(h)
@@ -38,8 +36,7 @@ func buildPutBackFault(name string, putBack func(*cluster.Process), startOrder .
 				server.SwapDisk()
 			}
 			startProcesses(h.Servers...)
-			h.acceptReportedLoss()
-			require.ErrorContains(h.t, h.observer.RunCommand(h.t.Context(), "wait", runID), rewindAdvice)
+			h.WaitUntil("a shard waits for the newer disks", h.isRecoveryAdvised)
 			cluster.Kill(h.Servers...)
 		})
 		for _, server := range h.Servers[2:] {
@@ -50,6 +47,6 @@ func buildPutBackFault(name string, putBack func(*cluster.Process), startOrder .
 			time.Sleep(3 * time.Second)
 		}
 		h.WaitUntilReady()
-		h.controlRun("resume")
+		h.requireProgress()
 	}, options{}}
 }

@@ -124,12 +124,16 @@ func rollBackDisks(
 // themselves only if no server and no worker can tell.
 func (h *harness) acceptReportedLoss() {
 	h.WaitUntil("every server is ready, or a shard waits for a recovery", func() bool {
-		servers := h.GetActiveServers()
-		if _, body := servers[0].FetchPath("/v1/cluster/health"); strings.Contains(string(body), recoveryAdvice) {
-			h.controlCluster(nil, "recover", "--yes")
+		if h.isRecoveryAdvised() {
+			h.recorder.RecordOutage(func() { h.controlCluster(nil, "recover", "--yes") })
 		}
-		return !slices.ContainsFunc(servers, func(server *cluster.Process) bool { return !server.IsReady() })
+		return !slices.ContainsFunc(h.GetActiveServers(), func(server *cluster.Process) bool { return !server.IsReady() })
 	})
+}
+
+func (h *harness) isRecoveryAdvised() bool {
+	_, body := h.GetActiveServers()[0].FetchPath("/v1/cluster/health")
+	return strings.Contains(string(body), recoveryAdvice)
 }
 
 func restoreCluster(h *harness) {

@@ -48,7 +48,7 @@ func TestSegmentsOfAnAbandonedHistoryLoseNoSavedStep(t *testing.T) {
 	cluster.Kill(leader, reverted) // Both histories have saved steps, so the operator chooses one.
 	leader.EraseDisk()
 	reverted.EraseDisk()
-	c.startAndRecover(leader, reverted, holder)
 	c.Workers[0].Start()
+	c.startAndRecover(leader, reverted, holder)
 	require.Equal(t, expected, c.waitForBody(holder, path))
 }

@@ -33,8 +33,6 @@ func (t *sessionTable) validatePeer(peer *peer) pb.Admission {
 	switch groupID := getGroupID(history, commit); {
 	case groupID != 0 && peer.status.GroupId != 0 && peer.status.GroupId != groupID:
 		return admissionWrongCluster
-	case hasMissedQuorum(history, peer.status):
-		return admissionPending // A refusal would stop the peer.
 	case peer.admission == admissionDiverged, hasDiverged(history, commit, peer.status):
 		return admissionDiverged
 	case t.watermarks.isRolledBack(peer):
@@ -54,11 +52,6 @@ func (t *sessionTable) checkRefusals(peer *peer) error {
 	if len(foreignNodes) >= getQuorum(max(len(t.self.placement.Nodes), MinReplicaCount)) {
 		return fmt.Errorf("the data directory belongs to a different cluster than those of nodes %v; "+
 			"check --data-dir and --peers, or %s", foreignNodes, RebuildAdvice)
-	}
-	if peer.admission == admissionPending { // hasMissedQuorum holds.
-		return fmt.Errorf("the saved history has diverged from that of node %d, because this server continued from an "+
-			"old disk while it could not reach the shard's current servers; move this data directory away and "+
-			"restart, but keep it, since it may have the only copy of the steps that it saved meanwhile", peer.nodeID)
 	}
 	if (peer.admission == admissionDiverged || peer.ownAdmission == admissionDiverged) && !t.outranks(peer) {
 		return t.makeDivergenceError(peer)

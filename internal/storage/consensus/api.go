@@ -52,8 +52,6 @@ type Config struct {
 	BootID uint64
 	Limits Limits
 	Logger *slog.Logger
-	// IsDiscardable reports whether the data of an entry has no user data. With nil, no branch is ever abandoned.
-	IsDiscardable func(data []byte) bool
 	// IsChangeHeld, unless nil, keeps a leader from changing a configuration of that size. It is for tests.
 	IsChangeHeld func(memberCount, voterCount int) bool
 	// IsVerified reports whether the driver has verified all files since Role.IsShrinking began. nil means true.

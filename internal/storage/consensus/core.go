@@ -12,7 +12,6 @@
 package consensus
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -90,8 +89,6 @@ func New(config Config) (*Core, error) {
 	c.writer = &logWriter{
 		self: self, sender: c.sender, watermarks: c.sessions.watermarks,
 		saved: state, savedHistory: config.Log.History, sequence: state.Sequence, stateNumber: state.StateNumber,
-		isDiscardable:         config.IsDiscardable,
-		firstDiscardableIndex: cmp.Or(state.FirstDiscardableIndex, state.LastIndex+1),
 	}
 	c.applier = newApplier(self, config.AppliedIndex)
 	c.proposals = &proposalQueue{self: self, applier: c.applier}

@@ -90,7 +90,6 @@ func (group *scriptedGroup) restartReplica(id uint64, disk *raftlog.Log) {
 	core, err := New(Config{
 		NodeID: id, BootID: group.lastBootID << 8, Limits: group.limits,
 		Logger: slog.New(slog.DiscardHandler), Log: disk.GetContents(),
-		IsDiscardable: func(data []byte) bool { return len(data) == 0 },
 	})
 	require.NoError(group.t, err)
 	core.SetPlacement(group.placement)

@@ -65,5 +65,6 @@ func (f *founding) mustGiveUpLog() bool {
 func (c *Core) giveUpLog() {
 	c.self.logger.Warn("a recovery has given up the entries that the other replicas lack; rebuilding the replica",
 		"last_index", c.self.log.lastIndex)
-	c.supersedeReplica()
+	c.leaveGroup()
+	c.isRemoved, c.isSuperseded = true, true
 }

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -137,5 +139,51 @@ func TestCopiesOfMigratedLogsContinue(t *testing.T) {
 	group.restartAsCopy(1, group.createLegacyDisk(1, 3, true))
 	group.restartAsCopy(2, group.createLegacyDisk(2, 5, true))
 	group.startEmpty(3)
+	group.requireSettled()
+}
+
+func TestNewerLogsThatReturnAfterARecoveryAreKeptForTheOperator(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	disks := group.stopAfterCommitWithout(3)
+	firstHistory := maps.Clone(group.appliedTerms)
+	clear(group.appliedTerms)
+	group.startEmpty(1, 2)
+	group.restartReplica(3, disks[3])
+	group.acceptLoss(3)
+	group.requireSettled()
+
+	group.stopReplica(2)
+	clear(group.appliedTerms)
+	group.restartReplica(1, disks[1])
+	group.runTicks(haltTicks / 2)
+	require.NoError(t, group.replicas[3].haltError)
+	require.ErrorContains(t, group.replicas[1].haltError, "the saved history has diverged")
+	require.ErrorContains(t, group.replicas[1].haltError, "may have the only copy of saved steps")
+
+	group.appliedTerms = firstHistory // The operator chooses that one.
+	group.startEmpty(3)
+	group.restartReplica(1, disks[1])
+	group.restartReplica(2, disks[2])
+	group.requireSettled()
+	require.Len(t, group.replicas[3].self.log.history.Epochs, 1)
+}
+
+func TestAStaleReplicaWhoseGroupHasMovedWaitsForIt(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	stalePlacement, staleDisk := group.placement, group.cloneDisk(group.replicas[3].disk)
+	currentPlacement := Placement{Nodes: []uint64{4, 5, 6}}
+	group.setPlacement(currentPlacement)
+	group.startEmpty(4, 5, 6)
+	group.requireSettled()
+	moved := slices.Clone(group.replicas[4:])
+	clear(group.replicas[:])
+
+	group.placement = stalePlacement
+	group.startEmpty(1, 2)
+	group.restartReplica(3, staleDisk)
+	group.requireWaiting("the logs of servers [1 2] are missing")
+
+	copy(group.replicas[4:], moved)
+	group.setPlacement(currentPlacement)
 	group.requireSettled()
 }

@@ -66,8 +66,6 @@ func (c *Core) handleStatus(message *pb.ReplicaMessage) {
 	}
 	c.isReviewDue = true
 	switch err := c.sessions.checkRefusals(peer); {
-	case c.mustAbandonBranch(peer):
-		c.abandonBranch(peer)
 	case err != nil:
 		c.halt(err)
 	case peer.ownAdmission == admissionRolledBack && message.ToRaftId == self.raftID:

@@ -26,10 +26,6 @@ type logWriter struct {
 	// syncDurations has the time that the disk took for each recent batch of writes. The last ended at syncedAt.
 	syncDurations [3]time.Duration
 	syncedAt      time.Duration
-
-	// These are as in Config and pb.ReplicaState.
-	isDiscardable         func(data []byte) bool
-	firstDiscardableIndex uint64
 }
 
 type pendingWrite struct {
@@ -82,7 +78,6 @@ func (w *logWriter) switchToCheckpoint(index uint64, history *pb.LogHistory) {
 // switchStateMachine makes the fetched checkpoint at index the current state machine.
 func (w *logWriter) switchStateMachine(index uint64) {
 	w.stateNumber++
-	w.firstDiscardableIndex = index + 1
 	w.issueSequencedWrite(nil)
 	w.writes[len(w.writes)-1].checkpointIndex = index
 }
@@ -92,11 +87,6 @@ func (w *logWriter) issueSequencedWrite(entries []*raftpb.Entry) {
 	if log := w.self.log; len(entries) > 0 {
 		w.self.failOnError(log.appendEntries(entries))
 		log.evict(log.findSuffix(w.self.limits.CacheBytes))
-	}
-	for _, entry := range entries {
-		if w.isDiscardable == nil || entry.GetType() == raftpb.EntryNormal && !w.isDiscardable(entry.Data) {
-			w.firstDiscardableIndex = entry.GetIndex() + 1
-		}
 	}
 	w.sequence++
 	w.issueWrite(entries)
@@ -109,7 +99,7 @@ func (w *logWriter) issueWrite(entries []*raftpb.Entry) {
 		RaftId: self.raftID, Term: self.term, Vote: self.vote, Commit: self.commit,
 		TruncatedIndex: self.log.truncatedIndex, LastIndex: self.log.lastIndex,
 		Sequence: w.sequence, StateNumber: w.stateNumber, Watermarks: w.watermarks.encodeForSaving(),
-		FirstDiscardableIndex: w.firstDiscardableIndex, RetiredIds: self.retiredIDs,
+		RetiredIds: self.retiredIDs,
 	}
 	write := raftlog.Write{Entries: entries, State: w.saved}
 	if self.log.history != w.savedHistory {

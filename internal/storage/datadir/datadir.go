@@ -12,7 +12,7 @@
 //	shard-K/outgoing-ID/    a checkpoint that a peer is fetching
 //	shard-K/damaged/        corrupt files that a repair has replaced
 //	deleted-ID/             a removed replica, while its files are being deleted
-//	superseded-shard-K-ID/  a replica of an abandoned branch, kept for the operator
+//	superseded-shard-K-ID/  a removed replica that may have the only copy of some records
 package datadir
 
 import (

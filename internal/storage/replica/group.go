@@ -116,16 +116,15 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 	g.core, err = consensus.New(consensus.Config{
 		NodeID: g.host.config.NodeID,
 		// Moving the leader of shard 0 would move the coordinator.
-		Rebalance:     g.shard != 0,
-		BootID:        max(rand.Uint64(), 1),
-		Limits:        g.host.getLimits(),
-		Logger:        g.logger,
-		IsDiscardable: isDiscardableCommand,
-		IsChangeHeld:  g.host.config.Tuning.isChangeHeld,
-		IsVerified:    g.hasVerifiedFiles.Load,
-		Log:           contents,
-		AppliedIndex:  appliedIndex,
-		Unlogged:      unlogged,
+		Rebalance:    g.shard != 0,
+		BootID:       max(rand.Uint64(), 1),
+		Limits:       g.host.getLimits(),
+		Logger:       g.logger,
+		IsChangeHeld: g.host.config.Tuning.isChangeHeld,
+		IsVerified:   g.hasVerifiedFiles.Load,
+		Log:          contents,
+		AppliedIndex: appliedIndex,
+		Unlogged:     unlogged,
 	})
 	// Without a log the state number is unknown, and any state machine may be the last copy.
 	if err != nil || contents.State.Term == 0 {

@@ -161,7 +161,11 @@ func (m *groupManager[M]) deleteGroup(group *Group[M]) error {
 		return err
 	}
 	if group.view.Load().IsSuperseded || mayHaveOnlyCopy {
-		return group.setAsideFiles()
+		path, err := m.host.directory.SetAsideShard(group.shard)
+		if err == nil {
+			group.logger.Warn("kept the files of a replica; delete them once the cluster is healthy", "path", path)
+		}
+		return err
 	}
 	group.logger.Info("deleting a replica that has moved to another server")
 	return m.host.directory.RemoveShard(group.shard)
