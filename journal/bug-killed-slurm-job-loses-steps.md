@@ -29,3 +29,9 @@ local disks after the kill, so that it still covers a job on other nodes.
 
 **Still open.** With `LOCAL_DIRECTORY`, a job on other nodes loses both. `TestASlurmJobOnOtherNodesKeepsTheStepsInLocalDirectory` and
 `TestASlurmJobOnOtherNodesKeepsTheUnspentPartOfABudget` are expected to fail.
+
+## Other nodes
+
+With `LOCAL_DIRECTORY`, a job on other nodes still restored the last backup, computed the later steps again, and overwrote the only record of
+the old directories. It now exits and prints the node list. Requeueing itself onto those nodes was rejected without a trial, since they may be
+gone for good, which only the operator knows. Test: `TestASlurmJobOnOtherNodesKeepsTheStepsAndBudgetInLocalDirectory`.

@@ -783,7 +783,7 @@ components:
     RecoveryRequest:
       type: object
       additionalProperties: false
-      required: [dry_run]
+      required: [lost, dry_run]
       properties:
         lost: *integers
         dry_run: {type: boolean}

@@ -62,6 +62,9 @@ Without a terminal, --yes is required.`,
 
 func printRecovery(output io.Writer, recovery *api.Recovery, lostIDs []uint64) (isNeeded bool) {
 	if len(recovery.Shards) == 0 {
+		if len(lostIDs) > 0 {
+			fmt.Fprint(output, "Those servers are already removed. ")
+		}
 		fmt.Fprintln(output, "Every shard has a leader. Nothing was changed.")
 		return false
 	}

@@ -56,6 +56,7 @@ func TestRestoreKeepsExactlyTheCallsWithTrueInputs(t *testing.T) {
 		require.NoError(t, os.RemoveAll(path))
 		require.NoError(t, os.Rename(backupPath, path))
 	})
+	cluster.startCommand(t, "cluster", "recover", "--yes").requireExit(0) // needed if the worker reports in time
 	model.waitForCalls(t, 12)
 	require.Contains(t, run.fetchBody("/snapshots/1?wait=60s"), `"public":1`)
 	close(releases[2])

@@ -127,7 +127,8 @@ func (h *harness) acceptReportedLoss() {
 		if h.isRecoveryAdvised() {
 			h.recorder.RecordOutage(func() { h.controlCluster(nil, "recover", "--yes") })
 		}
-		return !slices.ContainsFunc(h.GetActiveServers(), func(server *cluster.Process) bool { return !server.IsReady() })
+		isUnready := func(server *cluster.Process) bool { return !server.IsReady() }
+		return !slices.ContainsFunc(h.GetActiveServers(), isUnready)
 	})
 }
 

@@ -129,8 +129,8 @@ func (handler *handler) serveRecovery(writer http.ResponseWriter, request *http.
 	if err := readJSONBody(writer, request, &body); err != nil {
 		return err
 	}
-	if body.DryRun == nil {
-		return newError(api.CodeInvalidArgument, "the body must have dry_run")
+	if body.DryRun == nil || body.LostIDs == nil {
+		return newError(api.CodeInvalidArgument, "the body must have dry_run and lost, which may be empty")
 	}
 	if transport.HasClientDisconnected(request.Context()) {
 		return errClientDisconnected

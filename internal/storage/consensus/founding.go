@@ -28,6 +28,7 @@ const logIntervalTicks = 5 * ticksPerSecond
 //     entry lists the new ids as voters, and counts as committed.
 //
 // Step 1 reads statuses that may be stale, so it only avoids needless foundings. Safety follows from the other steps.
+// The founder repeats step 1 just before step 4, on the statuses that report the acceptances.
 //
 // The old group has ended: each of its ids is retired, lost or abandoned, so it can neither elect nor commit. A new id
 // receives no entries, so the logs that the founder compares in step 4 are final.

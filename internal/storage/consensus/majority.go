@@ -66,8 +66,8 @@ func (f *founding) describeLoss(greatest position) string {
 		return ""
 	case !hasQuorum(newest, f.hasLog):
 		nodeIDs := listNodes(newest.GetMembers(), func(m *pb.ShardMember) bool { return m.IsVoter && !f.hasLog(m) })
-		return fmt.Sprintf("the logs of servers %v are missing, damaged or outdated, which leaves no majority", nodeIDs) +
-			remedy
+		return fmt.Sprintf("the logs of servers %v are missing, damaged or outdated, which leaves no majority%s",
+			nodeIDs, remedy)
 	case f.self.placement.isContradictedBy(greatest):
 		return "a worker has seen later steps than any replica has" + remedy
 	}

@@ -33,6 +33,7 @@ func (group *scriptedGroup) requireWaiting(reason string) {
 func (group *scriptedGroup) stopAfterCommitWithout(laggingID uint64) map[uint64]*raftlog.Log {
 	disks := map[uint64]*raftlog.Log{laggingID: group.stopReplica(laggingID)}
 	require.True(group.t, group.commitEntry())
+	group.runTicks(ticksPerSecond) // The replicas save their commit indexes.
 	for _, replica := range group.listRunning() {
 		disks[replica.self.nodeID] = group.stopReplica(replica.self.nodeID)
 	}

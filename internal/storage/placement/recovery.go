@@ -36,7 +36,8 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 		if err := b.restoreMajority(index); err != nil {
 			return nil, err
 		}
-		response.Shards, response.SourceIds = append(response.Shards, int32(index)), append(response.SourceIds, sourceID)
+		response.Shards = append(response.Shards, int32(index))
+		response.SourceIds = append(response.SourceIds, sourceID)
 	}
 	isNewlyLost := func(id uint64) bool { return !isRemoved(findServer(c.clusterMap, id)) }
 	switch {
@@ -73,7 +74,8 @@ func (c *Core) findSource(next *pb.ClusterMap, index int) (sourceID uint64, err 
 	shard, route := next.Shards[index], c.getRoute(index)
 	if route.GetLeader() != 0 { // A route outlasts its leader's quorum.
 		followerIDs := slices.DeleteFunc(slices.Clone(route.Voters), func(id uint64) bool {
-			return !IsMember(next, id) || c.lacksReplica(id, index) || c.reports[id].GetWaitingLogs()[int32(index)] != nil
+			_, isWaiting := c.reports[id].GetWaitingLogs()[int32(index)]
+			return isWaiting || !IsMember(next, id) || c.lacksReplica(id, index)
 		})
 		voterCount := max(len(route.Voters), getMinVoterCount(shard))
 		if !slices.Contains(followerIDs, route.Leader) || 2*len(followerIDs) <= voterCount {

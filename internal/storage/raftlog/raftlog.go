@@ -169,7 +169,7 @@ func (l *Log) RetireRaftID() error {
 	return l.Save(Write{State: clearRaftID(l.state, true)})
 }
 
-// clearRaftID also clears the retired ids unless isComplete, which means that the log is not known to have lost a write.
+// clearRaftID also clears the retired ids unless isComplete, which means that no write is known to be lost.
 func clearRaftID(state *pb.ReplicaState, isComplete bool) *pb.ReplicaState {
 	state = proto.CloneOf(state)
 	if !isComplete {

@@ -21,6 +21,9 @@ func TestOpen_TrustsALogWithoutAnEndFileOnlyDuringTheUpgrade(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.stopAll()
 	config := c.nodes[1].config
+	connection := c.dial(2) // Every peer is stopped.
+	defer connection.Close()
+	config.GetConnection = func(uint64) Connection { return connection }
 	config.OpenStateMachine = func(_ int, fileSystem vfs.FS, directory string) (*digestMachine, error) {
 		return openDigestMachine(fileSystem, directory)
 	}
