@@ -434,6 +434,23 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/ScrubProgress"}
         default: *error
+  /v1/tokens:
+    get:
+      summary: List the access tokens that are not revoked
+      responses:
+        "200": {description: The oldest first, content: {application/json: {schema: {$ref: "#/components/schemas/TokenList"}}}}
+        default: *error
+    post:
+      summary: Create an access token
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}}
+      responses:
+        "200": {description: The token, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        default: *error
+  /v1/tokens/{token_id}/revoke:
+    post:
+      summary: End a token's access within 5 s
+      parameters: [{name: token_id, in: path, required: true, schema: {type: string}}]
+      responses: *empty
   /healthz:
     get: {summary: Check that the process is alive, security: [], responses: *empty}
   /readyz:
@@ -748,6 +765,23 @@ components:
         changing_range_count: {type: integer, deprecated: true, description: Always 0}
         findings: {type: array, items: {type: string}, description: The corruption that the pass has found}
         omissions: {type: array, items: {type: string}, description: What it could not check}
+    TokenRequest:
+      type: object
+      additionalProperties: false
+      required: [role]
+      properties:
+        role: &role {type: string, enum: [read, input, write]}
+    Token:
+      type: object
+      properties:
+        id: {type: string}
+        role: *role
+        create_time: {type: string, format: date-time}
+        token: {type: string, description: Empty except in the response that creates it}
+    TokenList:
+      type: object
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
     ServerAddress:
       type: object
       properties:

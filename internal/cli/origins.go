@@ -10,7 +10,7 @@ import (
 type originsFlag []string
 
 func (origins *originsFlag) register(command *cobra.Command) {
-	command.Flags().Func("allow-origin", "let web pages of the origin `URL` call the API with the token (repeatable)",
+	command.Flags().Func("allow-origin", "let web pages of the origin `URL` call the API with a token (repeatable)",
 		func(address string) error {
 			origin, err := httpapi.ParseOrigin(address)
 			*origins = append(*origins, origin)

@@ -36,6 +36,8 @@ type Command struct {
 	//	*Command_RewindRun
 	//	*Command_PutLedger
 	//	*Command_PutClusterMap
+	//	*Command_PutToken
+	//	*Command_RevokeToken
 	//	*Command_PutReopenings
 	//	*Command_PutReuseStep
 	//	*Command_SumDigests
@@ -172,6 +174,24 @@ func (x *Command) GetPutClusterMap() *ClusterMap {
 	return nil
 }
 
+func (x *Command) GetPutToken() *Token {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PutToken); ok {
+			return x.PutToken
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeToken() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RevokeToken); ok {
+			return x.RevokeToken
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetPutReopenings() *PutReopenings {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_PutReopenings); ok {
@@ -257,6 +277,15 @@ type Command_PutClusterMap struct {
 	PutClusterMap *ClusterMap `protobuf:"bytes,10,opt,name=put_cluster_map,json=putClusterMap,proto3,oneof"`
 }
 
+type Command_PutToken struct {
+	// Shard 0 only. A revocation is final, whichever of the two comes first.
+	PutToken *Token `protobuf:"bytes,40,opt,name=put_token,json=putToken,proto3,oneof"`
+}
+
+type Command_RevokeToken struct {
+	RevokeToken uint64 `protobuf:"fixed64,41,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
+}
+
 type Command_PutReopenings struct {
 	PutReopenings *PutReopenings `protobuf:"bytes,15,opt,name=put_reopenings,json=putReopenings,proto3,oneof"`
 }
@@ -294,6 +323,10 @@ func (*Command_RewindRun) isCommand_Kind() {}
 func (*Command_PutLedger) isCommand_Kind() {}
 
 func (*Command_PutClusterMap) isCommand_Kind() {}
+
+func (*Command_PutToken) isCommand_Kind() {}
+
+func (*Command_RevokeToken) isCommand_Kind() {}
 
 func (*Command_PutReopenings) isCommand_Kind() {}
 
@@ -1271,7 +1304,7 @@ var File_outstep_v1_command_proto protoreflect.FileDescriptor
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\x92\x06\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/token.proto\"\xe9\x06\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -1287,7 +1320,9 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"put_ledger\x18\t \x01(\v2\x15.outstep.v1.PutLedgerH\x00R\tputLedger\x12@\n" +
 	"\x0fput_cluster_map\x18\n" +
-	" \x01(\v2\x16.outstep.v1.ClusterMapH\x00R\rputClusterMap\x12B\n" +
+	" \x01(\v2\x16.outstep.v1.ClusterMapH\x00R\rputClusterMap\x120\n" +
+	"\tput_token\x18( \x01(\v2\x11.outstep.v1.TokenH\x00R\bputToken\x12#\n" +
+	"\frevoke_token\x18) \x01(\x06H\x00R\vrevokeToken\x12B\n" +
 	"\x0eput_reopenings\x18\x0f \x01(\v2\x19.outstep.v1.PutReopeningsH\x00R\rputReopenings\x12@\n" +
 	"\x0eput_reuse_step\x18< \x01(\v2\x18.outstep.v1.PutReuseStepH\x00R\fputReuseStep\x12!\n" +
 	"\vsum_digests\x18\x10 \x01(\x06H\x00R\n" +
@@ -1413,8 +1448,9 @@ var file_outstep_v1_command_proto_goTypes = []any{
 	(*Roster)(nil),        // 14: outstep.v1.Roster
 	(*Run)(nil),           // 15: outstep.v1.Run
 	(*ClusterMap)(nil),    // 16: outstep.v1.ClusterMap
-	(*Ledger)(nil),        // 17: outstep.v1.Ledger
-	(*Message)(nil),       // 18: outstep.v1.Message
+	(*Token)(nil),         // 17: outstep.v1.Token
+	(*Ledger)(nil),        // 18: outstep.v1.Ledger
+	(*Message)(nil),       // 19: outstep.v1.Message
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
 	3,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
@@ -1426,25 +1462,26 @@ var file_outstep_v1_command_proto_depIdxs = []int32{
 	10, // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
 	2,  // 7: outstep.v1.Command.put_ledger:type_name -> outstep.v1.PutLedger
 	16, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
-	9,  // 9: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
-	6,  // 10: outstep.v1.Command.put_reuse_step:type_name -> outstep.v1.PutReuseStep
-	1,  // 11: outstep.v1.Command.confirm_digests:type_name -> outstep.v1.DigestSum
-	17, // 12: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
-	4,  // 13: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
-	4,  // 14: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	18, // 15: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
-	11, // 16: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
-	12, // 17: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
-	11, // 18: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
-	12, // 19: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
-	12, // 20: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
-	11, // 21: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	15, // 22: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 9: outstep.v1.Command.put_token:type_name -> outstep.v1.Token
+	9,  // 10: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
+	6,  // 11: outstep.v1.Command.put_reuse_step:type_name -> outstep.v1.PutReuseStep
+	1,  // 12: outstep.v1.Command.confirm_digests:type_name -> outstep.v1.DigestSum
+	18, // 13: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
+	4,  // 14: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
+	4,  // 15: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
+	19, // 16: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
+	11, // 17: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	12, // 18: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
+	11, // 19: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	12, // 20: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
+	12, // 21: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
+	11, // 22: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	15, // 23: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -1455,6 +1492,7 @@ func file_outstep_v1_command_proto_init() {
 	file_outstep_v1_cluster_proto_init()
 	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
+	file_outstep_v1_token_proto_init()
 	file_outstep_v1_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_SaveRecords)(nil),
 		(*Command_CreateRun)(nil),
@@ -1466,6 +1504,8 @@ func file_outstep_v1_command_proto_init() {
 		(*Command_RewindRun)(nil),
 		(*Command_PutLedger)(nil),
 		(*Command_PutClusterMap)(nil),
+		(*Command_PutToken)(nil),
+		(*Command_RevokeToken)(nil),
 		(*Command_PutReopenings)(nil),
 		(*Command_PutReuseStep)(nil),
 		(*Command_SumDigests)(nil),

@@ -27,12 +27,14 @@ var File_outstep_v1_shard_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_shard_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1eoutstep/v1/shard_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/command.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto2\xcc\a\n" +
+	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/command.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\x1a\x16outstep/v1/token.proto2\x89\b\n" +
 	"\fShardService\x12=\n" +
 	"\aPropose\x12\x1a.outstep.v1.ProposeRequest\x1a\x16.google.protobuf.Empty\x12=\n" +
 	"\x04Save\x12\x17.outstep.v1.SaveRequest\x1a\x18.outstep.v1.SaveResponse(\x010\x01\x124\n" +
 	"\x06GetRun\x12\x19.outstep.v1.GetRunRequest\x1a\x0f.outstep.v1.Run\x12@\n" +
-	"\bListRuns\x12\x16.google.protobuf.Empty\x1a\x1c.outstep.v1.ListRunsResponse\x12<\n" +
+	"\bListRuns\x12\x16.google.protobuf.Empty\x1a\x1c.outstep.v1.ListRunsResponse\x12;\n" +
+	"\n" +
+	"ListTokens\x12\x16.google.protobuf.Empty\x1a\x15.outstep.v1.TokenList\x12<\n" +
 	"\fListAgentIDs\x12\x14.outstep.v1.ShardRun\x1a\x14.outstep.v1.AgentIDs0\x01\x12Q\n" +
 	"\fFindChildren\x12\x1f.outstep.v1.FindChildrenRequest\x1a .outstep.v1.FindChildrenResponse\x12C\n" +
 	"\vGetProgress\x12\x1e.outstep.v1.GetProgressRequest\x1a\x14.outstep.v1.Progress\x12B\n" +
@@ -61,47 +63,50 @@ var file_outstep_v1_shard_service_proto_goTypes = []any{
 	(*pb.SaveResponse)(nil),         // 13: outstep.v1.SaveResponse
 	(*pb.Run)(nil),                  // 14: outstep.v1.Run
 	(*pb.ListRunsResponse)(nil),     // 15: outstep.v1.ListRunsResponse
-	(*pb.AgentIDs)(nil),             // 16: outstep.v1.AgentIDs
-	(*pb.FindChildrenResponse)(nil), // 17: outstep.v1.FindChildrenResponse
-	(*pb.Progress)(nil),             // 18: outstep.v1.Progress
-	(*pb.RecordBatch)(nil),          // 19: outstep.v1.RecordBatch
-	(*pb.FetchValuesResponse)(nil),  // 20: outstep.v1.FetchValuesResponse
-	(*pb.MessageList)(nil),          // 21: outstep.v1.MessageList
-	(*pb.FollowResponse)(nil),       // 22: outstep.v1.FollowResponse
-	(*pb.Routing)(nil),              // 23: outstep.v1.Routing
-	(*pb.NodeStatus)(nil),           // 24: outstep.v1.NodeStatus
+	(*pb.TokenList)(nil),            // 16: outstep.v1.TokenList
+	(*pb.AgentIDs)(nil),             // 17: outstep.v1.AgentIDs
+	(*pb.FindChildrenResponse)(nil), // 18: outstep.v1.FindChildrenResponse
+	(*pb.Progress)(nil),             // 19: outstep.v1.Progress
+	(*pb.RecordBatch)(nil),          // 20: outstep.v1.RecordBatch
+	(*pb.FetchValuesResponse)(nil),  // 21: outstep.v1.FetchValuesResponse
+	(*pb.MessageList)(nil),          // 22: outstep.v1.MessageList
+	(*pb.FollowResponse)(nil),       // 23: outstep.v1.FollowResponse
+	(*pb.Routing)(nil),              // 24: outstep.v1.Routing
+	(*pb.NodeStatus)(nil),           // 25: outstep.v1.NodeStatus
 }
 var file_outstep_v1_shard_service_proto_depIdxs = []int32{
 	0,  // 0: outstep.v1.ShardService.Propose:input_type -> outstep.v1.ProposeRequest
 	1,  // 1: outstep.v1.ShardService.Save:input_type -> outstep.v1.SaveRequest
 	2,  // 2: outstep.v1.ShardService.GetRun:input_type -> outstep.v1.GetRunRequest
 	3,  // 3: outstep.v1.ShardService.ListRuns:input_type -> google.protobuf.Empty
-	4,  // 4: outstep.v1.ShardService.ListAgentIDs:input_type -> outstep.v1.ShardRun
-	5,  // 5: outstep.v1.ShardService.FindChildren:input_type -> outstep.v1.FindChildrenRequest
-	6,  // 6: outstep.v1.ShardService.GetProgress:input_type -> outstep.v1.GetProgressRequest
-	7,  // 7: outstep.v1.ShardService.GetRecord:input_type -> outstep.v1.GetRecordRequest
-	8,  // 8: outstep.v1.ShardService.ScanRecords:input_type -> outstep.v1.ScanRecordsRequest
-	9,  // 9: outstep.v1.ShardService.FetchValues:input_type -> outstep.v1.FetchValuesRequest
-	10, // 10: outstep.v1.ShardService.ReadMessages:input_type -> outstep.v1.ReadMessagesRequest
-	11, // 11: outstep.v1.ShardService.Follow:input_type -> outstep.v1.FollowRequest
-	12, // 12: outstep.v1.ShardService.WatchRouting:input_type -> outstep.v1.ClusterEvidence
-	3,  // 13: outstep.v1.ShardService.GetNodeStatus:input_type -> google.protobuf.Empty
-	3,  // 14: outstep.v1.ShardService.Propose:output_type -> google.protobuf.Empty
-	13, // 15: outstep.v1.ShardService.Save:output_type -> outstep.v1.SaveResponse
-	14, // 16: outstep.v1.ShardService.GetRun:output_type -> outstep.v1.Run
-	15, // 17: outstep.v1.ShardService.ListRuns:output_type -> outstep.v1.ListRunsResponse
-	16, // 18: outstep.v1.ShardService.ListAgentIDs:output_type -> outstep.v1.AgentIDs
-	17, // 19: outstep.v1.ShardService.FindChildren:output_type -> outstep.v1.FindChildrenResponse
-	18, // 20: outstep.v1.ShardService.GetProgress:output_type -> outstep.v1.Progress
-	19, // 21: outstep.v1.ShardService.GetRecord:output_type -> outstep.v1.RecordBatch
-	19, // 22: outstep.v1.ShardService.ScanRecords:output_type -> outstep.v1.RecordBatch
-	20, // 23: outstep.v1.ShardService.FetchValues:output_type -> outstep.v1.FetchValuesResponse
-	21, // 24: outstep.v1.ShardService.ReadMessages:output_type -> outstep.v1.MessageList
-	22, // 25: outstep.v1.ShardService.Follow:output_type -> outstep.v1.FollowResponse
-	23, // 26: outstep.v1.ShardService.WatchRouting:output_type -> outstep.v1.Routing
-	24, // 27: outstep.v1.ShardService.GetNodeStatus:output_type -> outstep.v1.NodeStatus
-	14, // [14:28] is the sub-list for method output_type
-	0,  // [0:14] is the sub-list for method input_type
+	3,  // 4: outstep.v1.ShardService.ListTokens:input_type -> google.protobuf.Empty
+	4,  // 5: outstep.v1.ShardService.ListAgentIDs:input_type -> outstep.v1.ShardRun
+	5,  // 6: outstep.v1.ShardService.FindChildren:input_type -> outstep.v1.FindChildrenRequest
+	6,  // 7: outstep.v1.ShardService.GetProgress:input_type -> outstep.v1.GetProgressRequest
+	7,  // 8: outstep.v1.ShardService.GetRecord:input_type -> outstep.v1.GetRecordRequest
+	8,  // 9: outstep.v1.ShardService.ScanRecords:input_type -> outstep.v1.ScanRecordsRequest
+	9,  // 10: outstep.v1.ShardService.FetchValues:input_type -> outstep.v1.FetchValuesRequest
+	10, // 11: outstep.v1.ShardService.ReadMessages:input_type -> outstep.v1.ReadMessagesRequest
+	11, // 12: outstep.v1.ShardService.Follow:input_type -> outstep.v1.FollowRequest
+	12, // 13: outstep.v1.ShardService.WatchRouting:input_type -> outstep.v1.ClusterEvidence
+	3,  // 14: outstep.v1.ShardService.GetNodeStatus:input_type -> google.protobuf.Empty
+	3,  // 15: outstep.v1.ShardService.Propose:output_type -> google.protobuf.Empty
+	13, // 16: outstep.v1.ShardService.Save:output_type -> outstep.v1.SaveResponse
+	14, // 17: outstep.v1.ShardService.GetRun:output_type -> outstep.v1.Run
+	15, // 18: outstep.v1.ShardService.ListRuns:output_type -> outstep.v1.ListRunsResponse
+	16, // 19: outstep.v1.ShardService.ListTokens:output_type -> outstep.v1.TokenList
+	17, // 20: outstep.v1.ShardService.ListAgentIDs:output_type -> outstep.v1.AgentIDs
+	18, // 21: outstep.v1.ShardService.FindChildren:output_type -> outstep.v1.FindChildrenResponse
+	19, // 22: outstep.v1.ShardService.GetProgress:output_type -> outstep.v1.Progress
+	20, // 23: outstep.v1.ShardService.GetRecord:output_type -> outstep.v1.RecordBatch
+	20, // 24: outstep.v1.ShardService.ScanRecords:output_type -> outstep.v1.RecordBatch
+	21, // 25: outstep.v1.ShardService.FetchValues:output_type -> outstep.v1.FetchValuesResponse
+	22, // 26: outstep.v1.ShardService.ReadMessages:output_type -> outstep.v1.MessageList
+	23, // 27: outstep.v1.ShardService.Follow:output_type -> outstep.v1.FollowResponse
+	24, // 28: outstep.v1.ShardService.WatchRouting:output_type -> outstep.v1.Routing
+	25, // 29: outstep.v1.ShardService.GetNodeStatus:output_type -> outstep.v1.NodeStatus
+	15, // [15:30] is the sub-list for method output_type
+	0,  // [0:15] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -25,6 +25,7 @@ const (
 	ShardService_Save_FullMethodName          = "/outstep.v1.ShardService/Save"
 	ShardService_GetRun_FullMethodName        = "/outstep.v1.ShardService/GetRun"
 	ShardService_ListRuns_FullMethodName      = "/outstep.v1.ShardService/ListRuns"
+	ShardService_ListTokens_FullMethodName    = "/outstep.v1.ShardService/ListTokens"
 	ShardService_ListAgentIDs_FullMethodName  = "/outstep.v1.ShardService/ListAgentIDs"
 	ShardService_FindChildren_FullMethodName  = "/outstep.v1.ShardService/FindChildren"
 	ShardService_GetProgress_FullMethodName   = "/outstep.v1.ShardService/GetProgress"
@@ -54,6 +55,8 @@ type ShardServiceClient interface {
 	// Shard 0, linearizable. Staging and deleting runs are omitted.
 	GetRun(ctx context.Context, in *pb.GetRunRequest, opts ...grpc.CallOption) (*pb.Run, error)
 	ListRuns(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.ListRunsResponse, error)
+	// Shard 0, linearizable.
+	ListTokens(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.TokenList, error)
 	// Shard 0. Ids in id order.
 	ListAgentIDs(ctx context.Context, in *pb.ShardRun, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.AgentIDs], error)
 	// Linearizable.
@@ -124,6 +127,16 @@ func (c *shardServiceClient) ListRuns(ctx context.Context, in *emptypb.Empty, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(pb.ListRunsResponse)
 	err := c.cc.Invoke(ctx, ShardService_ListRuns_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *shardServiceClient) ListTokens(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.TokenList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.TokenList)
+	err := c.cc.Invoke(ctx, ShardService_ListTokens_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -292,6 +305,8 @@ type ShardServiceServer interface {
 	// Shard 0, linearizable. Staging and deleting runs are omitted.
 	GetRun(context.Context, *pb.GetRunRequest) (*pb.Run, error)
 	ListRuns(context.Context, *emptypb.Empty) (*pb.ListRunsResponse, error)
+	// Shard 0, linearizable.
+	ListTokens(context.Context, *emptypb.Empty) (*pb.TokenList, error)
 	// Shard 0. Ids in id order.
 	ListAgentIDs(*pb.ShardRun, grpc.ServerStreamingServer[pb.AgentIDs]) error
 	// Linearizable.
@@ -336,6 +351,9 @@ func (UnimplementedShardServiceServer) GetRun(context.Context, *pb.GetRunRequest
 }
 func (UnimplementedShardServiceServer) ListRuns(context.Context, *emptypb.Empty) (*pb.ListRunsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRuns not implemented")
+}
+func (UnimplementedShardServiceServer) ListTokens(context.Context, *emptypb.Empty) (*pb.TokenList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
 }
 func (UnimplementedShardServiceServer) ListAgentIDs(*pb.ShardRun, grpc.ServerStreamingServer[pb.AgentIDs]) error {
 	return status.Error(codes.Unimplemented, "method ListAgentIDs not implemented")
@@ -445,6 +463,24 @@ func _ShardService_ListRuns_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ShardServiceServer).ListRuns(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ShardService_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServiceServer).ListTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ShardService_ListTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServiceServer).ListTokens(ctx, req.(*emptypb.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -612,6 +648,10 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRuns",
 			Handler:    _ShardService_ListRuns_Handler,
+		},
+		{
+			MethodName: "ListTokens",
+			Handler:    _ShardService_ListTokens_Handler,
 		},
 		{
 			MethodName: "FindChildren",

@@ -62,13 +62,14 @@ func isShortLivedRequest(request *http.Request) bool {
 // limitConnections refuses the HTTP connections for which the budget has no socket. It exempts the health
 // probes, which return at once, so that a supervisor does not restart a server for being busy.
 //
-// A request without the token takes nothing from the budget: its socket may be evicted like one without a request.
-func limitConnections(security transport.Security, next http.Handler) http.Handler {
+// A request without a token takes nothing from the budget: its socket may be evicted like one without a request.
+func limitConnections(authenticator httpapi.Authenticator, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		httpapi.SetBodyDeadline(writer, request)
 		var keepAlive bool
 		var err error
-		if httpapi.IsAuthorized(security, request) {
+		request, isAuthenticated := authenticator.Authenticate(request)
+		if isAuthenticated {
 			keepAlive, err = transport.AdmitHTTPRequest(request.Context(), isShortLivedRequest(request))
 		}
 		if !keepAlive {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/rpc/transport"
+	"outstep/internal/server/httpapi"
 )
 
 // startLimitedServer returns a function that sends a request with further headers on a new connection.
@@ -22,7 +23,8 @@ func startLimitedServer(t *testing.T) func(headers string) *bufio.Reader {
 	listener.SetLimits(transport.SocketLimits{MaxOpenCount: 200, MaxClientCount: 8})
 	go listener.AcceptConnections()
 	server := &http.Server{
-		Handler: limitConnections(security, http.NotFoundHandler()), ConnContext: transport.WithSocket,
+		Handler:     limitConnections(httpapi.Authenticator{Security: security}, http.NotFoundHandler()),
+		ConnContext: transport.WithSocket,
 	}
 	go func() { _ = server.Serve(listener.HTTP) }()
 	t.Cleanup(func() { server.Close() })

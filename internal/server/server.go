@@ -28,6 +28,7 @@ import (
 	"outstep/internal/server/relay"
 	"outstep/internal/server/scrub"
 	"outstep/internal/server/shardserver"
+	"outstep/internal/server/tokens"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
@@ -130,9 +131,10 @@ func Run(ctx context.Context, config Config) error {
 	rpc.RegisterScrubServiceServer(grpcServer, scrubber)
 	go func() { stopNode(grpcServer.Serve(listener.GRPC)) }()
 
+	authenticator := httpapi.Authenticator{Security: config.Security, Tokens: tokens.NewCache(cluster.ListTokens)}
 	httpServer := &http.Server{
-		Handler: limitConnections(config.Security, httpapi.NewHandler(httpapi.Config{
-			Cluster: cluster, Security: config.Security, IsReady: host.IsReady, Dashboard: dashboard.NewHandler(),
+		Handler: limitConnections(authenticator, httpapi.NewHandler(httpapi.Config{
+			Cluster: cluster, Authenticator: authenticator, IsReady: host.IsReady, Dashboard: dashboard.NewHandler(),
 			GetIdentity: host.GetIdentity, Scrubber: scrubber, IsSupervised: config.IsSupervised,
 			AllowedOrigins: config.AllowedOrigins, SubmitScenario: config.SubmitScenario,
 		})),

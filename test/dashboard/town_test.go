@@ -117,12 +117,15 @@ type town struct {
 }
 
 func startCluster(t *testing.T, security transport.Security, flags ...string) *town {
+	return startConfiguredCluster(t, security, localcluster.Config{SecurityFlags: flags})
+}
+
+func startConfiguredCluster(t *testing.T, security transport.Security, config localcluster.Config) *town {
 	started := &town{t: t, model: startModel(t)}
+	config.Binary, config.Directory = getBinary(t), t.TempDir()
+	config.WorkerCount, config.SlotCount, config.GenerateToken = 1, 4, true
 	var err error
-	started.cluster, err = localcluster.Start(t.Context(), localcluster.Config{
-		Binary: getBinary(t), Directory: t.TempDir(), WorkerCount: 1, SlotCount: 4,
-		GenerateToken: true, SecurityFlags: flags,
-	})
+	started.cluster, err = localcluster.Start(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(started.cluster.Kill)
 	security.Token = started.cluster.GeneratedToken

@@ -58,6 +58,9 @@ func (cursor *Cursor) IsEnding() bool {
 func (cursor *Cursor) ReadPage(ctx context.Context, timeout time.Duration) (*Page, error) {
 	var expiry <-chan time.Time
 	for feed := cursor.feed; feed.ctx.Err() == nil; {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 		latest := feed.latest.Load()
 		lastStep := latest.completeStep
 		if cursor.next.isSingleAgent {
@@ -91,7 +94,6 @@ func (cursor *Cursor) ReadPage(ctx context.Context, timeout time.Duration) (*Pag
 		case <-expiry:
 			return nil, nil
 		case <-ctx.Done():
-			return nil, ctx.Err()
 		}
 	}
 	return nil, context.Cause(cursor.feed.ctx)

@@ -5,20 +5,44 @@ import (
 	"net/url"
 	"strings"
 
+	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
 )
 
-// checkAccess requires the token if one is set. Otherwise the server is on
-// loopback, and it refuses only what a web page could make a browser send.
-func (handler *handler) checkAccess(request *http.Request) error {
-	if handler.Security.Token != "" {
-		if !IsAuthorized(handler.Security, request) {
-			return newError(api.CodeUnauthenticated,
-				"the bearer token is missing or wrong; set OUTSTEP_TOKEN or --token-file")
-		}
-		return nil
+// getRequiredRole leaves to the cluster's own token whatever no rule names.
+func (route route) getRequiredRole() pb.Role {
+	isRunRoute := strings.HasPrefix(route.pattern, "/v1/runs/")
+	switch {
+	case strings.HasPrefix(route.pattern, "/v1/tokens"), strings.HasPrefix(route.pattern, "/debug/"):
+		return pb.Role_ROLE_CLUSTER
+	case route.method == http.MethodGet, isRunRoute && strings.HasSuffix(route.pattern, "/scan"):
+		return pb.Role_ROLE_READ
+	case isRunRoute:
+		return pb.Role_ROLE_WRITE
+	default:
+		return pb.Role_ROLE_CLUSTER
 	}
+}
+
+// checkAccess requires a token with at least the role, if the cluster has one.
+func (handler *handler) checkAccess(request *http.Request, required pb.Role) (caller, error) {
+	sender := handler.findCaller(request)
+	switch {
+	case handler.Security.Token == "":
+		return sender, handler.checkWebPage(request)
+	case sender.err != nil || sender.role >= required:
+		return sender, sender.err
+	case required == pb.Role_ROLE_CLUSTER:
+		return sender, newError(api.CodeForbidden, "this request needs the cluster's own token")
+	default:
+		return sender, newError(api.CodeForbidden, "this request needs a token with the role %s, not %s",
+			roleNames[required], roleNames[sender.role])
+	}
+}
+
+// checkWebPage refuses what a web page could make a browser send to a server on loopback that has no token.
+func (handler *handler) checkWebPage(request *http.Request) error {
 	if !handler.isOwnHost(getHostname(request.Host)) {
 		return newError(api.CodeForbidden, "Host %.200q does not name this server, which has no token", request.Host)
 	}

@@ -21,9 +21,9 @@ import (
 
 // Config holds the dependencies of the handler.
 type Config struct {
-	Cluster     *query.Cluster
-	Scrubber    *scrub.Scrubber
-	Security    transport.Security
+	Cluster  *query.Cluster
+	Scrubber *scrub.Scrubber
+	Authenticator
 	IsReady     func() bool
 	GetIdentity func() transport.Identity
 	// Dashboard, unless nil, serves static files at every other path, without authentication.
@@ -103,6 +103,9 @@ func NewHandler(config Config) http.Handler {
 		{"POST", "/v1/cluster/membership", handler.serveMembershipChange},
 		{"POST", "/v1/cluster/recover", handler.serveRecovery},
 		{"POST", "/v1/cluster/scrub", handler.serveScrub},
+		{"GET", "/v1/tokens", handler.serveTokenList},
+		{"POST", "/v1/tokens", handler.serveTokenCreation},
+		{"POST", "/v1/tokens/{token_id}/revoke", handler.serveRevocation},
 		{"GET", "/healthz", serveHealth},
 		{"GET", "/readyz", handler.serveReadiness},
 		{"GET", "/metrics", handler.serveMetrics},
@@ -152,7 +155,8 @@ func (handler *handler) routeRequest(writer http.ResponseWriter, request *http.R
 		}
 		if route.method == request.Method || route.method == http.MethodGet && request.Method == http.MethodHead {
 			isProbe := route.pattern == "/healthz" || route.pattern == "/readyz"
-			if err := handler.checkAccess(request); err == nil {
+			sender, err := handler.checkAccess(request, route.getRequiredRole())
+			if err == nil {
 				handler.viewers.observeRequest(request)
 			} else if !isProbe {
 				return err
@@ -163,17 +167,22 @@ func (handler *handler) routeRequest(writer http.ResponseWriter, request *http.R
 			if err := route.checkParameters(request); err != nil {
 				return err
 			}
+			if sender.role != pb.Role_ROLE_CLUSTER && !isProbe {
+				return handler.serveUntilRevoked(writer, request, sender.tokenID, route.serve)
+			}
 			return route.serve(writer, request)
 		}
 		allowedMethods = append(allowedMethods, route.method)
 	}
 	if len(allowedMethods) > 0 {
 		writer.Header().Set("Allow", strings.Join(allowedMethods, ", "))
-		return cmp.Or(handler.checkAccess(request),
+		_, err := handler.checkAccess(request, pb.Role_ROLE_READ)
+		return cmp.Or(err,
 			newError(api.CodeMethodNotAllowed, "method %.20q is not allowed for this path", request.Method))
 	}
 	if handler.Dashboard == nil || strings.HasPrefix(path, "/v1/") {
-		return cmp.Or(handler.checkAccess(request), newError(api.CodeNotFound, "no route has the path %.200q", path))
+		_, err := handler.checkAccess(request, pb.Role_ROLE_READ)
+		return cmp.Or(err, newError(api.CodeNotFound, "no route has the path %.200q", path))
 	}
 	handler.Dashboard.ServeHTTP(writer, request)
 	return nil

@@ -42,8 +42,8 @@ func newTestHandler(t *testing.T, token string) *handler {
 		Cluster: query.New(query.Config{
 			GetRouting: fakeshards.NewRouting(0, 1), GetAddresses: peers.GetAddresses, Router: router,
 		}),
-		GetIdentity: getTestIdentity,
-		Security:    transport.Security{Token: token}, IsReady: func() bool {
+		GetIdentity:   getTestIdentity,
+		Authenticator: Authenticator{Security: transport.Security{Token: token}}, IsReady: func() bool {
 			return false
 		},
 	}).(*handler)
@@ -152,6 +152,7 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 		api.InitResult{},
 		api.MembershipResult{}, api.RecoveryRequest{}, api.Recovery{}, api.ClusterHealth{}, api.ServerHealth{},
 		api.ShardHealth{}, api.OutputList{}, api.OutputEntry{}, api.Failure{},
+		api.TokenRequest{}, api.Token{}, api.TokenList{},
 		api.ScrubRequest{}, api.ScrubProgress{}, api.CorruptReplica{},
 	} {
 		examples[reflect.TypeOf(value).Name()], err = json.Marshal(value)

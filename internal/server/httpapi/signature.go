@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-
-	"outstep/internal/rpc/transport"
 )
 
 // A dashboard tab can outlive its server, and then sends its requests to the next owner of the port. So on loopback it
@@ -26,19 +24,18 @@ func formatChallenge(request *http.Request) string {
 	return fmt.Sprint(request.Context().Value(http.LocalAddrContextKey), " ", processNonce)
 }
 
-// IsAuthorized reports whether request has the token, or is a GET of the API with a valid signature.
+// parseSignatures reads the signatures of a GET of the API, which are those of an access token if "ID:" precedes them.
 // Behind a proxy, a page sends a comma-separated signature for each server that has answered it.
-func IsAuthorized(security transport.Security, request *http.Request) bool {
-	authorization := request.Header.Get("Authorization")
-	if security.IsAuthorized(authorization) {
-		return true
-	}
-	signatures, isSigned := strings.CutPrefix(authorization, signatureScheme)
+func parseSignatures(request *http.Request) (tokenID string, hasSignature func(key []byte) bool) {
+	signatures, isSigned := strings.CutPrefix(request.Header.Get("Authorization"), signatureScheme)
 	if !isSigned || request.Method != http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/") {
-		return false
+		return "", func([]byte) bool { return false }
 	}
-	for _, token := range security.ListTokens() {
-		digest := hmac.New(sha256.New, []byte(token))
+	if id, remainder, hasID := strings.Cut(signatures, ":"); hasID {
+		tokenID, signatures = id, remainder
+	}
+	return tokenID, func(key []byte) bool {
+		digest := hmac.New(sha256.New, key)
 		fmt.Fprint(digest, "dashboard ", formatChallenge(request))
 		expected := base64.StdEncoding.AppendEncode(nil, digest.Sum(nil))
 		for signature := range strings.SplitSeq(signatures, ",") {
@@ -46,6 +43,6 @@ func IsAuthorized(security transport.Security, request *http.Request) bool {
 				return true
 			}
 		}
+		return false
 	}
-	return false
 }

@@ -17,6 +17,7 @@ import (
 type shardReader interface {
 	GetRun(context.Context, *pb.GetRunRequest) (*pb.Run, error)
 	ListRuns(context.Context, *emptypb.Empty) (*pb.ListRunsResponse, error)
+	ListTokens(context.Context, *emptypb.Empty) (*pb.TokenList, error)
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.Progress, error)
 	GetRecord(context.Context, *pb.GetRecordRequest) (*pb.RecordBatch, error)
 	ReadMessages(context.Context, *pb.ReadMessagesRequest) (*pb.MessageList, error)

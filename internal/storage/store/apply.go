@@ -95,6 +95,10 @@ func (update *update) applyCommand(command *pb.Command) error {
 		return writeMessage(update.batch, []byte{prefixRoster}, kind.PutRoster)
 	case *pb.Command_PutClusterMap:
 		return writeMessage(update.batch, []byte{prefixMap}, kind.PutClusterMap)
+	case *pb.Command_PutToken:
+		return update.putToken(kind.PutToken)
+	case *pb.Command_RevokeToken:
+		return update.revokeToken(kind.RevokeToken)
 	case *pb.Command_SumDigests:
 		update.digestSumID = kind.SumDigests
 		return nil

@@ -74,6 +74,7 @@ func openWithEveryPrefix(t *testing.T) *Store {
 		&pb.Command{Kind: &pb.Command_PutLedger{PutLedger: &pb.PutLedger{RunUid: 7, Ledger: &pb.Ledger{Version: 3}}}},
 		&pb.Command{Kind: &pb.Command_PutRoster{PutRoster: &pb.Roster{WorkerIds: []uint64{5}}}},
 		&pb.Command{Kind: &pb.Command_PutClusterMap{PutClusterMap: &pb.ClusterMap{Version: 1}}},
+		makePutToken(1), &pb.Command{Kind: &pb.Command_RevokeToken{RevokeToken: 2}},
 		makeFencedSave(testUID, 1, records...))
 	require.NoError(t, errors.Join(store.Flush(), store.ReclaimDisk()))
 	return store
@@ -93,6 +94,7 @@ func describeReads(t *testing.T, store *Store) (results []string) {
 	addResult(store.ListRunUIDs())
 	addResult(store.GetRoster())
 	addResult(store.GetClusterMap())
+	addResult(store.ListTokens())
 	addResult(store.GetProgress(testUID))
 	addResult(store.GetRecord(testUID, world.AgentStep{Agent: 1, Step: 5}))
 	addResult(scanRecords(store, testUID, 1, 4))
@@ -141,7 +143,7 @@ func TestEveryMissingOrChangedKeyIsFoundAndRepaired(t *testing.T) {
 		require.Equal(t, expectedKeys, readAllKeys(t, store))
 		require.Equal(t, expectedReads, describeReads(t, store))
 	}
-	require.Equal(t, "bcdefgijlmnrsuvwx", string(slices.Compact(prefixes)))
+	require.Equal(t, "bcdefgijlmnqrsuvwx", string(slices.Compact(prefixes)))
 }
 
 func deleteRecords(t *testing.T, store *Store, uid world.RunUID, steps ...world.AgentStep) {

@@ -29,6 +29,7 @@ const (
 	prefixLedger  = 'l' // + run UID: pb.Ledger
 	prefixMap     = 'm' // pb.ClusterMap
 	prefixDigest  = 'n' // + any key that is in no bucket of several: its digest
+	prefixAccess  = 'q' // + accessToken, id: pb.Token; + accessRevocation, id: empty
 	prefixRecord  = 'r' // + run UID, step, agent, and for a span its length in one byte: world.Record
 	prefixSummary = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
 	prefixMessage = 'u' // + run UID, first step of the period, recipient, step, sender, send index: the body

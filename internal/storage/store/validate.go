@@ -47,7 +47,8 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 			layout{}.validateSteps(0, world.Step(kind.OpenRun.GetLastStep())))
 	case *pb.Command_RewindRun:
 		return store.validateRewind(kind.RewindRun)
-	case *pb.Command_PutRun, *pb.Command_PutLedger, *pb.Command_PutRoster, *pb.Command_PutClusterMap:
+	case *pb.Command_PutRun, *pb.Command_PutLedger, *pb.Command_PutRoster, *pb.Command_PutClusterMap,
+		*pb.Command_PutToken, *pb.Command_RevokeToken:
 		if store.config.Shard != 0 {
 			return newArgumentError("shard %d stores no catalog, roster or cluster map", store.config.Shard)
 		}

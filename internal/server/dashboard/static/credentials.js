@@ -77,7 +77,8 @@ export async function buildAuthorization() {
   }
   if (token && challenges) {
     const signatures = await Promise.all(challenges.toSorted().map(signChallenge));
-    sessionStorage.setItem("authorization", `Outstep-Signature ${signatures.join(",")}`);
+    const id = token.match(/^outstep_([0-9a-f]{16})_/)?.[1]; // of a token from outstep token create
+    sessionStorage.setItem("authorization", `Outstep-Signature ${id ? `${id}:` : ""}${signatures.join(",")}`);
   }
   return sessionStorage.getItem("authorization");
 }
