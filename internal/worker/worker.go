@@ -87,6 +87,7 @@ type worker struct {
 
 // Run works until ctx is canceled, through any server outage, and then drains: it takes no new
 // tasks and returns once its calls have ended and their records are saved, however long that takes.
+// It fails if every server refuses it while it holds no result.
 func Run(ctx context.Context, config Config) error {
 	if len(config.Servers) == 0 {
 		return errors.New("at least one server address is required")
@@ -129,9 +130,14 @@ func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Confi
 	defer worker.stop()
 	worker.goroutines.Go(func() { worker.sessionRouter.FollowCoordinator(worker.ctx, worker.serveSession) })
 
+	refused := make(chan error, 1)
+	worker.goroutines.Go(func() { refused <- worker.waitForRefusal() })
+
 	select {
 	case <-router.GetRejection():
 		return ErrClusterWithoutToken
+	case err := <-refused:
+		return err
 	case <-drainRequested:
 		worker.drain()
 	case <-ctx.Done():

@@ -68,6 +68,9 @@ func TestAWorkerOpensNoSessionWithTheFirstRelease(t *testing.T) {
 	waitUntil(t, "the worker has retried", func() bool { return old.watchCount.Load() >= 4 })
 	require.Zero(t, old.sessionCount.Load())
 	worker.waitForOutput("protocol mismatch: the server announces no version")
+	if longtest.IsEnabled() {
+		worker.requireExit(1, "every server refuses this worker")
+	}
 }
 
 func TestAServerStopsAmongAMajorityOfTheFirstRelease(t *testing.T) {

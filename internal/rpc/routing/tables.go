@@ -65,6 +65,9 @@ type tableWatch struct {
 	endStream context.CancelFunc
 	// loggedClusterID is the last other cluster that was found at this address.
 	loggedClusterID uint64
+	// refusal, unless nil, ended the latest attempt at refusedAt.
+	refusal   error
+	refusedAt time.Time
 }
 
 func watchTables(router *Router, addresses []string, security transport.Security) (*watchedTables, error) {
@@ -141,6 +144,7 @@ func (tables *watchedTables) maintainWatch(ctx context.Context, watch *tableWatc
 	for ctx.Err() == nil {
 		// The first attempt fails fast to learn the cause. Later ones wait for the connection.
 		hasAnswered, err := tables.receiveTables(ctx, watch, grpc.WaitForReady(loggedCode != codes.OK))
+		tables.recordRefusal(watch, err)
 		if hasAnswered {
 			// The connection may merely have been reset, so the table stays until the next attempt fails.
 			backoff.Reset()
