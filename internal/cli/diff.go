@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -96,7 +97,7 @@ func buildDiffReport(ctx context.Context, a, b openRun, steps stepRange) (*diffR
 	var sides []rundiff.Run
 	for _, run := range []openRun{a, b} {
 		ids, err := run.GetAgentIDs(ctx, run.RunReference)
-		if err != nil {
+		if err = cmp.Or(refuseBirths(run.RunStatus, "diff"), err); err != nil {
 			return nil, err
 		}
 		scanSteps := func(ctx context.Context, first, last world.Step, visit func(*world.Record) error) error {

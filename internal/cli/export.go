@@ -88,7 +88,7 @@ func newExportCommand() *cobra.Command {
 		return cmp.Or(err, options.checkFollowing())
 	}
 	exportRun := func(ctx context.Context, run openRun) error {
-		if run.MinStep < run.Steps {
+		if run.MinStep < run.Steps && run.State != api.StateCompleted {
 			command.PrintErrf("Run %q is %s: only steps %d to %d of %d are complete and can be exported.\n",
 				run.ID, run.State, run.FirstStep, run.MinStep, run.Steps)
 		}
@@ -115,18 +115,10 @@ func (options *exportOptions) exportRecords(ctx context.Context, run openRun, ou
 	if err != nil {
 		return err
 	}
-	ids, err := run.GetAgentIDs(ctx, run.RunReference)
+	ids, agents, err := options.findAgents(ctx, run)
 	if err != nil {
 		return err
 	}
-	agents := make([]world.AgentIndex, len(options.agentIDs))
-	for index, id := range options.agentIDs {
-		agents[index], err = findAgent(ids, id)
-		if err != nil {
-			return err
-		}
-	}
-	slices.Sort(agents)
 	selection := api.Selection{
 		FirstStep: firstStep, LastStep: lastStep,
 		Agents: api.BuildAgentRanges(agents...), Omitted: projection.FindUnusedParts(options.fields),
@@ -140,7 +132,9 @@ func (options *exportOptions) exportRecords(ctx context.Context, run openRun, ou
 		withMetadata.SetMetadata(export.BuildMetadata(run.RunStatus, spec, selection))
 	}
 	err = run.ScanRecords(ctx, run.RunReference, selection, func(record *world.Record) error {
-		if !options.box.Contains(record.Position) {
+		isOtherAgent := run.HasBirths() && options.agentIDs != nil &&
+			!slices.Contains(options.agentIDs, string(record.ID))
+		if isOtherAgent || !options.box.Contains(record.Position) {
 			return nil
 		}
 		return writer.WriteRecord(record)
@@ -149,6 +143,25 @@ func (options *exportOptions) exportRecords(ctx context.Context, run openRun, ou
 		return err
 	}
 	return writer.Finish()
+}
+
+// findAgents returns the run's ids and the selected indexes. In a run with births, it only checks the selected ids.
+func (options *exportOptions) findAgents(
+	ctx context.Context, run openRun,
+) (ids []string, agents []world.AgentIndex, err error) {
+	if run.HasBirths() {
+		for index := 0; index < len(options.agentIDs) && err == nil; index++ {
+			err = run.CheckAgent(ctx, run.RunStatus, options.agentIDs[index])
+		}
+		return nil, nil, err
+	}
+	ids, err = run.GetAgentIDs(ctx, run.RunReference)
+	agents = make([]world.AgentIndex, len(options.agentIDs))
+	for index := 0; index < len(agents) && err == nil; index++ {
+		agents[index], err = findAgent(ids, options.agentIDs[index])
+	}
+	slices.Sort(agents)
+	return ids, agents, err
 }
 
 // descriptorPathPattern matches a file that the shell has opened, and may be appending to.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -35,7 +36,7 @@ func readInput(
 		request: world.Request{Run: run.ID, Seed: spec.GetSeed(), Step: step, Params: spec.FindParams(step)},
 	}
 	reader.ids, err = run.GetAgentIDs(ctx, run.RunReference)
-	if err != nil {
+	if err = cmp.Or(refuseBirths(run.RunStatus, "input"), err); err != nil {
 		return nil, err
 	}
 	reader.agent, err = findAgent(reader.ids, agentID)

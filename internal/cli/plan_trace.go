@@ -93,6 +93,9 @@ func readTrace(
 	if err != nil {
 		return nil, err
 	}
+	if err := refuseBirths(pilot.RunStatus, "plan"); err != nil {
+		return nil, err
+	}
 	if pilot.ReusedSteps > 0 {
 		return nil, newInputError("cannot plan from run %q: its reused steps have no latency or usage; "+
 			"plan from its origin", pilot.ID)

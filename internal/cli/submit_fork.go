@@ -20,6 +20,9 @@ import (
 // copyOriginAgents sets the initial agents, earlier totals and carried messages of a fork.
 func (submission *submission) copyOriginAgents(ctx context.Context, cluster *client.Client) error {
 	origin, isNew, err := submission.findSnapshotSource(ctx, cluster)
+	if err == nil {
+		err = refuseBirths(origin, "from")
+	}
 	if err == nil && isNew && submission.From.Reuse {
 		err = submission.checkReuse(ctx, cluster, origin)
 	} else if err == nil && submission.From.Reuse {

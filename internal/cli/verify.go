@@ -33,8 +33,10 @@ type verification struct {
 	run openRun
 	ids world.AgentIDs
 	// The records up to config.LastTrustedStep are trusted, and the later ones up to lastStep are checked.
-	config   lockstep.Config
-	lastStep world.Step
+	config              lockstep.Config
+	firstStep, lastStep world.Step
+	// recordCount is that of the steps from firstStep to lastStep.
+	recordCount int64
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -91,6 +93,7 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 		return err
 	}
 	check.run, check.config, check.lastStep = run, lockstep.NewConfig(run.ID, spec), lastStep
+	check.firstStep, check.recordCount = firstStep, int64(lastStep-firstStep+1)*int64(run.AgentCount)
 	check.config.FirstStep = max(firstStep-2, run.FirstStep)
 	check.config.LastTrustedStep = max(firstStep-1, run.FirstStep)
 	if err := check.checkCarriedMessages(ctx, spec); err != nil {
@@ -116,7 +119,7 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 	}
 	if err == nil {
 		_, err = fmt.Fprintf(check.command.OutOrStdout(), "Verified %s records of steps %d to %d: %s.\n",
-			formatCount(int64(lastStep-firstStep+1)*int64(run.AgentCount)), firstStep, lastStep, claim)
+			formatCount(check.recordCount), firstStep, lastStep, claim)
 	}
 	return err
 }
@@ -126,19 +129,18 @@ func (check *verification) countCalls(
 	ctx context.Context, budget map[string]float64,
 ) (callCount int64, meanUsage map[string]float64, err error) {
 	run, firstStep := check.run, check.config.LastTrustedStep+1
-	callCount = int64(check.lastStep-firstStep+1) * int64(run.AgentCount)
 	selection := api.Selection{FirstStep: firstStep, LastStep: check.lastStep, Omitted: api.AllButPositions}
 	for name := range budget {
 		selection.Omitted.Costs = selection.Omitted.Costs && name == pb.CallsUsage
 	}
-	if run.IdleSteps+run.SkippedSteps == 0 && selection.Omitted.Costs || callCount == 0 {
-		return callCount, nil, nil
+	if run.IdleSteps+run.SkippedSteps == 0 && selection.Omitted.Costs && !run.HasBirths() ||
+		firstStep > check.lastStep {
+		return int64(check.lastStep-firstStep+1) * int64(run.AgentCount), nil, nil
 	}
 	meanUsage = map[string]float64{}
 	err = run.ScanStoredRecords(ctx, run.RunReference, selection, func(record *world.Record) error {
-		callCount -= int64(record.IdleStepCount)
-		if record.IsSkipped() {
-			callCount--
+		if !record.IsSpan() && !record.IsSkipped() && !record.IsBirth() {
+			callCount++
 		}
 		for _, usage := range record.Usage {
 			if usage.Name != pb.CallsUsage && budget[usage.Name] > 0 {
@@ -211,6 +213,9 @@ func (check *verification) rerunModel(
 
 func (check *verification) verifyRecords(ctx context.Context) error {
 	run := check.run
+	if run.HasBirths() {
+		return check.verifyPopulation(ctx)
+	}
 	if check.config.Rules.Lookahead > 0 {
 		store, closeStore := createBodyStore()
 		defer closeStore()

@@ -1543,9 +1543,7 @@ type LiveMap struct {
 	Y      []int32                `protobuf:"varint,2,rep,packed,name=y,proto3" json:"y,omitempty"`
 	Clocks []int32                `protobuf:"varint,3,rep,packed,name=clocks,proto3" json:"clocks,omitempty"`
 	// By agent index, for the agents that are in a room.
-	Rooms map[int32][]byte `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Only in a run with births, whose map is in the order of the indexes. An index without a living agent has "".
-	Ids           []string `protobuf:"bytes,60,rep,name=ids,proto3" json:"ids,omitempty"`
+	Rooms         map[int32][]byte `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1604,13 +1602,6 @@ func (x *LiveMap) GetClocks() []int32 {
 func (x *LiveMap) GetRooms() map[int32][]byte {
 	if x != nil {
 		return x.Rooms
-	}
-	return nil
-}
-
-func (x *LiveMap) GetIds() []string {
-	if x != nil {
-		return x.Ids
 	}
 	return nil
 }
@@ -1854,13 +1845,12 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\vExplanation\x12,\n" +
 	"\x05chain\x18\x01 \x03(\v2\x16.outstep.v1.StepStatusR\x05chain\",\n" +
 	"\x11GetLiveMapRequest\x12\x17\n" +
-	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\"\xbf\x01\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\"\xad\x01\n" +
 	"\aLiveMap\x12\f\n" +
 	"\x01x\x18\x01 \x03(\x05R\x01x\x12\f\n" +
 	"\x01y\x18\x02 \x03(\x05R\x01y\x12\x16\n" +
 	"\x06clocks\x18\x03 \x03(\x05R\x06clocks\x124\n" +
-	"\x05rooms\x18\x04 \x03(\v2\x1e.outstep.v1.LiveMap.RoomsEntryR\x05rooms\x12\x10\n" +
-	"\x03ids\x18< \x03(\tR\x03ids\x1a8\n" +
+	"\x05rooms\x18\x04 \x03(\v2\x1e.outstep.v1.LiveMap.RoomsEntryR\x05rooms\x1a8\n" +
 	"\n" +
 	"RoomsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +

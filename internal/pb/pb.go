@@ -31,6 +31,12 @@ func (spec *RunSpec) GetRules() world.Rules {
 // HasBirths reports whether responses may spawn and remove agents.
 func (spec *RunSpec) HasBirths() bool { return spec.GetMaxAgents() != 0 }
 
+// CouldSpawn reports whether id has the form of a child's of a step after the run's first.
+func (spec *RunSpec) CouldSpawn(id string) bool {
+	firstStep, _ := world.ParseChildID(id)
+	return spec.HasBirths() && firstStep > world.Step(spec.GetFirstStep())
+}
+
 // FindParams returns the params of the requests of step.
 func (spec *RunSpec) FindParams(step world.Step) string {
 	changes := spec.GetParamChanges()

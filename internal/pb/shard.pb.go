@@ -1120,7 +1120,10 @@ type ReadMessagesRequest struct {
 	// Recipients strictly ascend. Each selects the messages to its recipient from that key on.
 	Cursors []*MailboxKey `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	// Messages of later steps are omitted. Every clock of the shard must be at least this.
-	LastStep      int32 `protobuf:"varint,4,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	LastStep int32 `protobuf:"varint,4,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	// Set for LookupService in a run with births. There is then one cursor, whose recipient is ignored. Its sender, and
+	// that of each returned key, is the message's ordinal among those of its step.
+	RecipientId   string `protobuf:"bytes,60,opt,name=recipient_id,json=recipientId,proto3" json:"recipient_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1181,6 +1184,13 @@ func (x *ReadMessagesRequest) GetLastStep() int32 {
 		return x.LastStep
 	}
 	return 0
+}
+
+func (x *ReadMessagesRequest) GetRecipientId() string {
+	if x != nil {
+		return x.RecipientId
+	}
+	return ""
 }
 
 type FindAgentsRequest struct {
@@ -2046,14 +2056,15 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.DeltaChainR\x05value:\x028\x01\"$\n" +
 	"\n" +
 	"DeltaChain\x12\x16\n" +
-	"\x06deltas\x18\x01 \x03(\fR\x06deltas\"\xb8\x01\n" +
+	"\x06deltas\x18\x01 \x03(\fR\x06deltas\"\xdb\x01\n" +
 	"\x13ReadMessagesRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x06R\n" +
 	"generation\x120\n" +
 	"\acursors\x18\x03 \x03(\v2\x16.outstep.v1.MailboxKeyR\acursors\x12\x1b\n" +
-	"\tlast_step\x18\x04 \x01(\x05R\blastStepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"]\n" +
+	"\tlast_step\x18\x04 \x01(\x05R\blastStep\x12!\n" +
+	"\frecipient_id\x18< \x01(\tR\vrecipientIdJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"]\n" +
 	"\x11FindAgentsRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x1d\n" +

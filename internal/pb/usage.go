@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"outstep/internal/world"
 )
 
 // CallsUsage is the usage total that counts possibly billed calls. The scheduler
@@ -103,10 +105,28 @@ func (run *Run) CountUnmeasuredCalls(progress *Progress) int64 {
 	return max(0, run.CountCalls(progress)-max(0, measuredCount))
 }
 
+// CountIDs returns the number of agents that the run has had.
+func (run *Run) CountIDs(progress *Progress) int {
+	return int(run.GetSpec().GetAgentCount() + progress.GetBirthCount())
+}
+
+// CountLiving returns the number of agents that are not removed.
+func (run *Run) CountLiving(progress *Progress) int {
+	return run.CountIDs(progress) - int(progress.GetRemovalCount())
+}
+
+// GetCompleteStep returns the min_step that users see. Without living agents, the shards report the run's last step.
+func (run *Run) GetCompleteStep(progress *Progress) world.Step {
+	if run.GetSpec().HasBirths() {
+		return world.Step(min(progress.GetMinStep(), progress.GetMaxStep()))
+	}
+	return world.Step(progress.GetMinStep())
+}
+
 // CheckMaxAgents returns an error if the run has had more ids than max_agents.
 func (run *Run) CheckMaxAgents(progress *Progress) error {
 	spec := run.GetSpec()
-	if count := spec.GetAgentCount() + progress.GetBirthCount(); spec.HasBirths() && count > spec.GetMaxAgents() {
+	if count := run.CountIDs(progress); spec.HasBirths() && count > int(spec.GetMaxAgents()) {
 		return fmt.Errorf("the run has had %d agents, but max_agents is %d; raise it and submit the scenario again",
 			count, spec.GetMaxAgents())
 	}

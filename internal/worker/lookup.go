@@ -16,6 +16,7 @@ import (
 	"outstep/internal/rpc/inactivity"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/worker/calltable"
+	"outstep/internal/worker/model"
 	"outstep/internal/world"
 )
 
@@ -51,9 +52,13 @@ func (task *task) callLookupService(ctx context.Context, call func(grpc.ClientCo
 func (task *task) fetchInbox(ctx context.Context, request *request) error {
 	ctx, timer, cancel := inactivity.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
+	var recipientID string
+	if task.settings.GetSpec().HasBirths() {
+		recipientID = request.Agent.ID
+	}
 	err := task.callLookupService(ctx, func(connection grpc.ClientConnInterface) error {
 		list, err := mergeMessages(ctx, connection, timer, &pb.ReadMessagesRequest{
-			Run: &pb.ShardRun{RunUid: uint64(task.Run)}, Generation: task.Generation,
+			Run: &pb.ShardRun{RunUid: uint64(task.Run)}, Generation: task.Generation, RecipientId: recipientID,
 			Cursors:  []*pb.MailboxKey{pb.NewMailboxKey(task.Agent, *task.input.InboxCursor)},
 			LastStep: int32(task.Step) - task.settings.GetSpec().GetLookahead(),
 		})
@@ -131,6 +136,8 @@ func (task *task) FindAgents(ids []string) (map[string]world.AgentIndex, error) 
 		if agent := world.AgentIndex(batch.agents[index]); agent >= 0 {
 			found[batch.ids[index]] = agent
 			cache.agents.Add(batch.ids[index], agent)
+		} else if world.Step(agent) == model.UndecidedStep {
+			found[batch.ids[index]] = agent
 		}
 	}
 	return found, nil
@@ -199,7 +206,9 @@ func (task *task) resolveBatch(batch *idBatch) {
 		ctx, cancel := context.WithTimeout(task.session.worker.ctx, fetchTimeout)
 		defer cancel()
 		client := rpc.NewLookupServiceClient(connection)
-		response, err := client.FindAgents(ctx, &pb.FindAgentsRequest{RunUid: uint64(task.Run), Ids: batch.ids})
+		response, err := client.FindAgents(ctx, &pb.FindAgentsRequest{
+			RunUid: uint64(task.Run), Ids: batch.ids, HasBirths: task.settings.GetSpec().HasBirths(),
+		})
 		batch.agents = response.GetAgents()
 		if err == nil && len(batch.agents) != len(batch.ids) {
 			return fmt.Errorf("received %d indexes for %d ids", len(batch.agents), len(batch.ids))

@@ -97,7 +97,13 @@ func (task *task) buildRequest() (*request, []valueReference) {
 	for index, neighbor := range input.Neighbors {
 		buffers.sortKeys = append(buffers.sortKeys, uint64(neighbor.Agent)<<32|uint64(index))
 	}
-	slices.Sort(buffers.sortKeys)
+	if task.settings.GetSpec().HasBirths() { // Follows then has ids, so findNeighborID is not needed.
+		slices.SortFunc(buffers.sortKeys, func(a, b uint64) int {
+			return cmp.Compare(input.Neighbors[uint32(a)].ID, input.Neighbors[uint32(b)].ID)
+		})
+	} else {
+		slices.Sort(buffers.sortKeys)
+	}
 	buffers.agents = slices.Grow(buffers.agents[:0], len(input.Neighbors))[:len(input.Neighbors)]
 	loaded := &request{buffers: buffers, Request: world.Request{
 		Run: task.settings.GetName(), Seed: task.settings.GetSpec().GetSeed(),

@@ -170,8 +170,14 @@ func (task *task) runCall() {
 	}
 	worker.updateTable(func(table *calltable.Table) {
 		table.SetResponder(task.Task, responder)
+		if result.UndecidedNames != nil {
+			table.HoldRecord(task.Task)
+		}
 		table.FinishCall(task.Task, report, encoded)
 	})
+	if result.UndecidedNames != nil {
+		task.decideNames(result.UndecidedNames)
+	}
 }
 
 // callModel makes the attempt. Every error that it returns is a *model.Error.
@@ -187,6 +193,7 @@ func (task *task) callModel(request *request) (model.Result, error) {
 		Request:        &request.Request,
 		PrivateOutline: task.private.outline,
 		AgentFinder:    task,
+		LifeFinder:     task,
 		URLIndex:       int(task.URLIndex),
 		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant),
 		Token:          strconv.FormatUint(task.CallID, 16),
@@ -221,6 +228,9 @@ func (task *task) encodeRecord(request *request, result *model.Result) (encoded 
 		Idle: result.Idle, Attributes: result.EncodedAttributes, ZeroCounters: result.ZeroCounters,
 		Send: result.EncodedSend, InboxBacklog: request.inboxBacklog,
 	}
+	if task.settings.GetSpec().HasBirths() {
+		record.ID, record.IsRemoved = []byte(request.Agent.ID), result.IsRemoved
+	}
 	if task.skipError != "" {
 		record.Error = []byte(task.skipError)
 	}
@@ -236,8 +246,8 @@ func (task *task) encodeRecord(request *request, result *model.Result) (encoded 
 		len(record.PrivateDelta.Bytes) + len(record.Output) + len(record.Idle.Path) +
 		len(record.Attributes) + len(record.Send)
 	hasContent = record.Output != nil || record.Send != nil || !bytes.Equal(record.Attributes, request.attributes) ||
-		record.Public.Step == task.Step || record.Private.Step == task.Step
-	return world.AppendRecord(make([]byte, 0, size), &record), hasContent
+		record.Public.Step == task.Step || record.Private.Step == task.Step || record.IsRemoved || result.Spawn != nil
+	return appendChildren(world.AppendRecord(make([]byte, 0, size), &record), &record, result.Spawn), hasContent
 }
 
 func (task *task) buildReport(usage []world.Usage, err error) *pb.CallReport {

@@ -38,6 +38,7 @@ type Record struct {
 	// Send is empty in an initial record or a span.
 	Send SentMessages
 	// InboxBacklog is the first due message that did not fit in the call's inbox. Its Step is 0 if there is none.
+	// With births, its Agent is the message's ordinal among those of its step, and its SendIndex is 0.
 	InboxBacklog MessageKey
 	// ZeroCounters has the counters that the response set to 0. Attributes omits them, but the response is invalid in
 	// a fork without their names.

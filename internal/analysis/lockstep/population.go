@@ -123,9 +123,14 @@ func (population *Population) postMessages() {
 	current := population.current
 	for index := range current.records {
 		record := &current.records[index]
-		for sendIndex, message := range record.Send.ResolveIDs(nil) {
-			key := world.MessageKey{AgentStep: record.AgentStep, SendIndex: int32(sendIndex)}
-			population.mailboxes[message.To] = append(population.mailboxes[message.To],
+		for _, message := range record.Send.ResolveIDs(nil) {
+			// The key has the message's ordinal among those of its step and recipient in place of a sender.
+			mailbox, key := population.mailboxes[message.To], world.MessageKey{}
+			if count := len(mailbox); count > 0 && mailbox[count-1].Key.Step == current.step {
+				key.Agent = mailbox[count-1].Key.Agent + 1
+			}
+			key.Step = current.step
+			population.mailboxes[message.To] = append(mailbox,
 				Message{Key: key, From: current.ids[index], Body: message.Body})
 		}
 	}
@@ -292,18 +297,9 @@ func (population *Population) checkResult(request *world.Request, result *Result
 		addFollows(child.Attributes)
 	}
 	for _, id := range names {
-		if !slices.Contains(childIDs, id) && !population.isEarlierID(id) {
+		if _, hasExisted := population.firstSteps[id]; !hasExisted && !slices.Contains(childIDs, id) {
 			return fmt.Sprintf("names %q, which is neither a child of it nor an agent of an earlier step", id)
 		}
 	}
 	return cause
-}
-
-// isEarlierID reports whether an agent with id has existed. A check that begins within a run trusts the ids that may
-// have been removed before.
-func (population *Population) isEarlierID(id string) bool {
-	config := &population.config
-	_, exists := population.firstSteps[id]
-	firstStep, _ := world.ParseChildID(id)
-	return exists || config.LastTrustedStep > config.FirstStep && firstStep <= config.FirstStep
 }

@@ -20,7 +20,7 @@ type PopulationVerifier struct {
 	records []world.Record
 }
 
-// NewPopulationVerifier returns a verifier that expects the records of config.FirstStep.
+// NewPopulationVerifier returns a verifier that expects the records of config.FirstStep, which must be the run's.
 func NewPopulationVerifier(config Config) *PopulationVerifier {
 	return &PopulationVerifier{config: config, step: config.FirstStep}
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
+	"outstep/internal/world"
 )
 
 // GetCluster describes the servers, shards and workers.
@@ -60,6 +62,19 @@ func (client *Client) ControlRun(ctx context.Context, run api.RunReference, acti
 	})
 	if action == "delete" && run.UID != "" && HasCode(err, api.CodeNotFound) {
 		return nil // the response to an earlier attempt was lost
+	}
+	return err
+}
+
+// CheckAgent returns an error unless a run with births has saved the first step of an agent with this id.
+func (client *Client) CheckAgent(ctx context.Context, run *api.RunStatus, id string) error {
+	// Either step is the first of a child, or one of an initial agent with such an id.
+	childStep, _ := world.ParseChildID(id)
+	var err error
+	for _, step := range slices.Compact([]world.Step{run.FirstStep, max(childStep, run.FirstStep)}) {
+		if _, err = client.GetRecord(ctx, run.RunReference, id, step); err == nil {
+			break
+		}
 	}
 	return err
 }

@@ -50,7 +50,11 @@ func (client *Client) ScanStoredRecords(
 func (client *Client) ScanOpenRun(
 	ctx context.Context, status *api.RunStatus, selection api.Selection, visit func(*world.Record) error,
 ) error {
-	parts, err := client.splitScan(ctx, selection, status.AgentCount)
+	agentCount := status.AgentCount
+	if status.HasBirths() { // Its indexes cannot be selected, so a shard is one stripe.
+		agentCount = min(agentCount, stripeAgents)
+	}
+	parts, err := client.splitScan(ctx, selection, agentCount)
 	if err != nil {
 		return err
 	}
@@ -67,10 +71,11 @@ func (client *Client) ScanOpenRun(
 		downloads.Go(func() { stream.download(ctx, client, status.RunReference) })
 		sources = append(sources, stream.readRecord)
 	}
-	// A resolver finds every gap after the first step, but learns the agents from that one.
+	// A resolver finds every gap after the first step, but learns the agents from that one. With births, only the
+	// shards know their number.
 	missingCount := selection.CountAgents(status.AgentCount)
 	checkFirstStep := func() error {
-		if missingCount != 0 && !selection.AllowUnsaved {
+		if missingCount != 0 && !selection.AllowUnsaved && !status.HasBirths() {
 			return fmt.Errorf("the scan lacks %d agents at step %d", missingCount, selection.FirstStep)
 		}
 		return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
@@ -51,6 +52,10 @@ func (client *Client) SubmitRunWithMessages(
 
 // writeSubmission adds the agents and then the messages to frame, and continues in a new frame whenever it is full.
 func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Agent, scanMessages MessageScan) error {
+	spec := frame.GetSpec()
+	if slices.ContainsFunc(agents, func(agent world.Agent) bool { return spec.CouldSpawn(agent.ID) }) {
+		spec.HasInitialChildIds = true
+	}
 	frameBytes := proto.Size(frame)
 	var writeErr error
 	reserveBytes := func(entry proto.Message) {
@@ -64,6 +69,9 @@ func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Age
 		initial, err := encodeAgent(&agents[index], agents)
 		if err != nil {
 			return permanentError{err}
+		}
+		if spec.HasBirths() {
+			initial.Attributes = agents[index].Attributes.EncodeWithIDs()
 		}
 		reserveBytes(initial)
 		frame.Agents = append(frame.Agents, initial)

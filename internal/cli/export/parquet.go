@@ -145,6 +145,8 @@ func (writer *parquetWriter) getValue(field *projection.Field, record *world.Rec
 		return parquet.Int64Value(field.GetInteger(record))
 	case field.IsJSON():
 		return parquet.ByteArrayValue(field.EncodeJSON(record, writer.ids))
+	case record.ID != nil:
+		return parquet.ByteArrayValue(record.ID)
 	default:
 		return writer.idValues[record.Agent]
 	}

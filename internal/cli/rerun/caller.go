@@ -132,7 +132,7 @@ func (rerun *Caller) CallModel(
 	return lockstep.Result{
 		Position: result.Position, Public: result.Public, Private: result.Private, Output: result.Output,
 		Idle: result.Idle, Attributes: cmp.Or(result.Attributes, &world.NamedAttributes{}), Send: result.Send,
-		LegacyOutput: legacyOutput,
+		LegacyOutput: legacyOutput, Spawn: result.Spawn, IsRemoved: result.IsRemoved,
 	}, err
 }
 

@@ -29,6 +29,7 @@ type document struct {
 	Lookahead    int32             `json:"lookahead"`
 	CounterNames []string          `json:"counter_names"`
 	MaxNeighbors int32             `json:"max_neighbors"`
+	MaxAgents    int32             `json:"max_agents"`
 	Params       string            `json:"params"`
 	ParamChanges []paramChange     `json:"param_changes"`
 	Labels       map[string]string `json:"labels"`
@@ -133,10 +134,15 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		Radius: document.Radius, MaxSpeed: document.MaxSpeed, Metric: metric,
 		MaxSkew: document.MaxSkew, MaxNeighbors: document.MaxNeighbors, Model: model, Params: document.Params,
 		Lookahead: document.Lookahead, CounterNames: slices.Sorted(slices.Values(document.CounterNames)),
-		Labels: document.Labels,
+		Labels: document.Labels, MaxAgents: document.MaxAgents,
 	}
 	if keys.hasKey("lookahead") {
 		if err := settings.CheckRange("lookahead", spec.Lookahead, 1, world.MaxSkew); err != nil {
+			return nil, err
+		}
+	}
+	if keys.hasKey("max_agents") {
+		if err := settings.CheckRange("max_agents", spec.MaxAgents, 1, world.MaxAgentCount); err != nil {
 			return nil, err
 		}
 	}

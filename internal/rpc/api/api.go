@@ -73,6 +73,10 @@ type RunStatus struct {
 	StalledSeconds float64            `json:"stalled_seconds"`
 	Usage          map[string]float64 `json:"usage"`
 
+	// Only a run with births has these. AgentCount then includes the removed agents.
+	MaxAgents   int  `json:"max_agents,omitzero"`
+	LivingCount *int `json:"living_count,omitzero"`
+
 	// IsUsageIncomplete is set if Usage may lack names, because an earlier release has created the run.
 	IsUsageIncomplete bool `json:"usage_incomplete"`
 	// IdleSteps, ReusedSteps and SkippedSteps are the disjoint parts of SavedSteps that took no call.
@@ -252,3 +256,6 @@ type Shard struct {
 	Voters   []uint64 `json:"voters"`
 	Replicas []uint64 `json:"replicas"`
 }
+
+// HasBirths reports whether the run's responses may spawn and remove agents.
+func (status *RunStatus) HasBirths() bool { return status.MaxAgents > 0 }

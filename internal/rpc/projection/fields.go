@@ -109,7 +109,7 @@ func ListFieldNames() (names []string) {
 
 // AppendJSON appends the record as an object. fields is a result of SelectFields.
 func AppendJSON(buffer []byte, fields []*Field, record *world.Record, ids world.AgentIDs) []byte {
-	id := ids.GetID(record.Agent)
+	id := record.GetID(ids)
 	if &fields[0] == &allFields[0] { // No field was named, so the empty optional keys are omitted.
 		return world.AppendRecordJSON(buffer, id, record, ids)
 	}

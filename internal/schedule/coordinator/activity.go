@@ -120,19 +120,13 @@ func (core *Core) GetLiveMap(uid world.RunUID, firstAgent world.AgentIndex, maxC
 	if err != nil {
 		return nil, err
 	}
-	count := min(maxCount, len(run.load.values.agents)-int(firstAgent))
+	if run.load.values.hasBirths() {
+		return nil, catalog.NewRefusal(catalog.WrongState, "a run with births has a map only for each complete step")
+	}
+	count := min(maxCount, len(run.load.ids)-int(firstAgent))
 	liveMap := &pb.LiveMap{X: make([]int32, count), Y: make([]int32, count), Clocks: make([]int32, count)}
 	liveMap.Rooms = map[int32][]byte{}
-	if run.load.values.hasBirths() {
-		liveMap.Ids = make([]string, count)
-	}
 	for index := range world.AgentIndex(count) {
-		if !run.schedule.IsLiving(firstAgent + index) {
-			continue
-		}
-		if liveMap.Ids != nil {
-			liveMap.Ids[index] = run.load.getID(firstAgent + index)
-		}
 		if agents := run.load.values.remote.agents; agents != nil {
 			if room, _, _ := agents[firstAgent+index].attributes.Split(); room != nil {
 				liveMap.Rooms[int32(firstAgent+index)] = room

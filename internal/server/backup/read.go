@@ -49,6 +49,9 @@ func NewReader(readBlock func() (*pb.BackupBlock, error)) (*Reader, error) {
 	); err != nil {
 		return nil, backupfile.NewInvalidError("header: %w", err)
 	}
+	if spec.HasBirths() {
+		return nil, backupfile.NewInvalidError("header: a run with max_agents cannot be restored")
+	}
 	reader.cut = newCut(reader.Header, func(span *world.Record) error { return reader.visitSpan(span) })
 	if lookahead := reader.cut.rules.Lookahead; lookahead > 0 {
 		reader.inboxes = newInboxTracker(int(spec.GetAgentCount()), reader.cut.firstStep, lookahead)

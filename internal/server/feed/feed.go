@@ -147,7 +147,7 @@ func (hub *Hub) pollProgress(ctx context.Context, previous *progress) (*progress
 	// Records that were on their way to a shard are still saved after a cancellation, so they get one more interval.
 	isJustCanceled := run.GetState() == pb.RunState_RUN_STATE_CANCELED && previous.run.IsActive()
 	current := &progress{
-		run: run, completeStep: world.Step(clocks.GetMinStep()),
+		run: run, completeStep: run.GetCompleteStep(clocks),
 		hasEnded: !run.IsActive() && !run.HasLostCompletion(clocks) && !isJustCanceled,
 	}
 	if current.historyID, err = hub.getHistoryID(ctx, run, current.completeStep); err != nil {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,7 +20,7 @@ import (
 const backupBufferBytes = 48 << 20
 
 func (handler *handler) serveBackup(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
-	if err := checkAbortable(request); err != nil {
+	if err := cmp.Or(checkAbortable(request), refuseBirths(run, "backups yet")); err != nil {
 		return err
 	}
 	return handler.writeStream(writer, request, run, backupBufferBytes, "application/octet-stream",

@@ -33,21 +33,21 @@ func (handler *handler) serveInbox(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	agent, id, err := handler.resolveAgent(request, run)
+	life, err := handler.resolveAgent(request, run, step, 0)
 	if err != nil {
 		return err
 	}
 	writeInbox := func(ctx context.Context, output io.Writer) error {
-		messages, err := handler.Cluster.ReadInbox(ctx, run, world.AgentStep{Agent: agent, Step: step})
+		messages, err := handler.Cluster.ReadInbox(ctx, run, life, step)
 		if status.Code(err) == codes.FailedPrecondition {
 			return newError(api.CodeNotSavedYet,
-				"the inbox of agent %q at step %d depends on steps that are not saved yet", id, step)
+				"the inbox of agent %q at step %d depends on steps that are not saved yet", life.ID, step)
 		} else if err != nil {
 			return err
 		}
 		var inbox api.Inbox
 		for _, message := range messages {
-			inbox.Messages = append(inbox.Messages, convertMessage(id, message))
+			inbox.Messages = append(inbox.Messages, convertMessage(life.ID, message))
 		}
 		return encodeJSON(output, inbox)
 	}
@@ -67,7 +67,7 @@ func repeatIfIDChanges(serve serveFunc) serveFunc {
 
 func (handler *handler) serveUndeliveredMessages(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
 	step, err := parseStep(run, "the step", request.PathValue("t"))
-	if err := cmp.Or(checkAbortable(request), err); err != nil {
+	if err := cmp.Or(checkAbortable(request), err, refuseBirths(run, "list of undelivered messages")); err != nil {
 		return err
 	}
 	ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))

@@ -28,19 +28,19 @@ func (handler *handler) serveOutputs(writer http.ResponseWriter, request *http.R
 		return newError(api.CodeInvalidArgument,
 			"first_step to last_step may cover at most %d steps, got %d", maxOutputStepCount, stepCount)
 	}
-	agent, _, err := handler.resolveAgent(request, run)
+	life, err := handler.resolveAgent(request, run, lastStep, 0)
 	if err != nil {
 		return err
 	}
 	scan := &api.ScanRequest{Selection: api.Selection{
-		FirstStep: firstStep, LastStep: lastStep, Agents: api.BuildAgentRanges(agent), AllowUnsaved: true,
+		FirstStep: firstStep, LastStep: lastStep, Agents: api.BuildAgentRanges(life.Agent), AllowUnsaved: true,
 		Omitted: api.Omission{Public: true, Private: true, Costs: true},
 	}}
 	writeList := func(ctx context.Context, output io.Writer) error {
-		list, nextStep := api.OutputList{}, firstStep
+		list, nextStep := api.OutputList{}, max(firstStep, life.FirstStep)
 		err := handler.Cluster.ScanSelection(ctx, run, scan, func(record *world.Record, _ []byte) error {
 			// A scan may skip a step that is saved meanwhile. The list then ends before that step.
-			if record.Step == nextStep {
+			if record.Step == nextStep && (record.ID == nil || string(record.ID) == life.ID) {
 				list.Outputs, nextStep = append(list.Outputs, convertOutput(record)), record.GetLastStep()+1
 			}
 			return nil

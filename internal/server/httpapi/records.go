@@ -92,31 +92,45 @@ func (handler *handler) waitForStep(request *http.Request, run *pb.Run, step wor
 	})
 }
 
-// resolveAgent reads the path value "id", which is an index in id order with ?by=index.
+// resolveAgent reads the path value "id", which is an index in id order with ?by=index. The agent is to be read at
+// steps up to lastStep. It waits for a child's birth for at most wait.
 func (handler *handler) resolveAgent(
-	request *http.Request, run *pb.Run,
-) (agent world.AgentIndex, id string, err error) {
-	id = request.PathValue("id")
-	by := cmp.Or(request.URL.Query().Get("by"), "id")
+	request *http.Request, run *pb.Run, lastStep world.Step, wait time.Duration,
+) (query.Life, error) {
+	id, by := request.PathValue("id"), cmp.Or(request.URL.Query().Get("by"), "id")
 	if by != "id" && by != "index" {
-		return 0, "", newError(api.CodeInvalidArgument, "by must be id or index, got %.50q", by)
+		return query.Life{}, newError(api.CodeInvalidArgument, "by must be id or index, got %.50q", by)
 	}
 	if by == "id" {
-		agent, err = handler.Cluster.FindAgent(request.Context(), getUID(run), id)
-		return agent, id, err
+		life, err := handler.Cluster.FindLife(request.Context(), run, id, lastStep, wait)
+		if status.Code(err) == codes.FailedPrecondition {
+			err = newError(api.CodeNotSavedYet, "the first step of agent %q is not saved yet", id)
+		}
+		return life, err
+	}
+	if err := refuseBirths(run, "fixed indexes, so use by=id"); err != nil {
+		return query.Life{}, err
 	}
 	ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))
 	if err != nil {
-		return 0, "", err
+		return query.Life{}, err
 	}
 	index, err := strconv.Atoi(id)
 	if err != nil || index < 0 || index >= len(ids) {
-		return 0, "", newError(api.CodeNotFound, "the run has no agent with index %.50q", id)
+		return query.Life{}, newError(api.CodeNotFound, "the run has no agent with index %.50q", id)
 	}
-	return world.AgentIndex(index), ids[index], nil
+	return query.Life{ID: ids[index], Agent: world.AgentIndex(index)}, nil
 }
 
 func (handler *handler) serveAgentIDs(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	if run.GetSpec().HasBirths() {
+		return handler.serveExistingIDs(writer, request, run)
+	}
+	if text := request.URL.Query().Get("step"); text != "" {
+		if _, err := parseStep(run, "step", text); err != nil {
+			return err
+		}
+	}
 	ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))
 	if err != nil {
 		return err
@@ -130,10 +144,6 @@ func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	agent, id, err := handler.resolveAgent(request, run)
-	if err != nil {
-		return err
-	}
 	ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))
 	if err != nil {
 		return err
@@ -142,18 +152,25 @@ func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Re
 		if wait > 0 {
 			handler.shareSpec(run)
 		}
-		key := world.AgentStep{Agent: agent, Step: step}
+		deadline := time.Now().Add(wait)
+		life, err := handler.resolveAgent(request, run, step, wait)
+		if err != nil {
+			return err
+		}
+		if life.FirstStep > world.Step(run.GetSpec().GetFirstStep()) {
+			wait = max(0, time.Until(deadline))
+		}
 		response := newBudgetedResponse(writer, request, handler.lookups)
 		defer response.releaseBytes()
 		ctx := query.WithReserveFunc(request.Context(), response.reserveMemory)
-		record, err := handler.Cluster.GetRecord(ctx, run, key, wait)
+		record, err := handler.Cluster.GetRecordOfLife(ctx, run, life, step, wait)
 		if status.Code(err) == codes.FailedPrecondition {
-			return newError(api.CodeNotSavedYet, "step %d of agent %q is not saved yet", step, id)
+			return newError(api.CodeNotSavedYet, "step %d of agent %q is not saved yet", step, life.ID)
 		}
 		if err != nil {
 			return err
 		}
-		return writeEncodedJSON(response, world.AppendRecordJSON(nil, id, record, ids))
+		return writeEncodedJSON(response, world.AppendRecordJSON(nil, life.ID, record, ids))
 	})
 }
 
@@ -239,11 +256,16 @@ const (
 var errRoomsNotReserved = errors.New("the map has rooms, for which no memory is reserved")
 
 // serveMap writes the positions at ?step. Without it, it writes the latest
-// positions of an active run, and those at the lowest clock of an ended one.
+// positions of an active run, and those at the lowest clock of an ended one or of one with births.
 func (handler *handler) serveMap(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
 	allowsUnsaved, err := parseBoolParameter(request, "allow_unsaved")
 	if err != nil {
 		return err
+	}
+	if allowsUnsaved {
+		if err := refuseBirths(run, "map with allow_unsaved"); err != nil {
+			return err
+		}
 	}
 	// Most runs have no rooms. The first map that has any is discarded, and read again with the larger reservation.
 	if _, hasRooms := handler.runsWithRooms.Get(run.GetUid()); !hasRooms {
@@ -274,7 +296,7 @@ func (handler *handler) writeMap(
 			return encodeJSON(output, positions)
 		}
 	}
-	if stepText == "" && run.IsActive() {
+	if stepText == "" && run.IsActive() && !run.GetSpec().HasBirths() {
 		err := writeWithinBudget(writer, request, handler.lookups, bufferBytes, 0, jsonContentType,
 			func(ctx context.Context, output io.Writer) error {
 				positions, err := handler.readLiveMap(ctx, run)
@@ -312,7 +334,7 @@ func (handler *handler) readSavedMap(
 	if err != nil {
 		return nil, err
 	}
-	step, err := parseStep(run, "step", cmp.Or(stepText, strconv.Itoa(int(progress.GetMinStep()))))
+	step, err := parseStep(run, "step", cmp.Or(stepText, strconv.Itoa(int(run.GetCompleteStep(progress)))))
 	if err != nil {
 		return nil, err
 	}

@@ -65,7 +65,14 @@ func (handler *handler) readScanRequest(
 	if _, _, err := parseStepRange(run, fmt.Sprint(scan.FirstStep), fmt.Sprint(scan.LastStep)); err != nil {
 		return nil, err
 	}
-	return scan, validateScan(scan, world.AgentIndex(run.GetSpec().GetAgentCount()), handler.Cluster.GetShardCount())
+	agentCount := world.AgentIndex(run.GetSpec().GetAgentCount())
+	if run.GetSpec().HasBirths() {
+		agentCount = world.MaxAgentCount
+	}
+	if err := refuseBirths(run, "fixed indexes to select"); err != nil && len(scan.Agents) > 0 {
+		return nil, err
+	}
+	return scan, validateScan(scan, agentCount, handler.Cluster.GetShardCount())
 }
 
 func validateScan(scan *api.ScanRequest, agentCount world.AgentIndex, shardCount int) error {

@@ -127,14 +127,17 @@ func buildStatus(
 	spec := run.GetSpec()
 	result := &api.RunStatus{
 		RunReference: getReference(run), RejectedResponse: string(run.GetRejectedResponse()),
-		AgentCount: int(spec.GetAgentCount()),
-		FirstStep:  world.Step(spec.GetFirstStep()), Steps: world.Step(spec.GetSteps()),
+		AgentCount: run.CountIDs(progress), MaxAgents: int(spec.GetMaxAgents()),
+		FirstStep: world.Step(spec.GetFirstStep()), Steps: world.Step(spec.GetSteps()),
 		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: spec.GetRules().GetSkewLimit(),
-		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()),
+		MinStep: run.GetCompleteStep(progress), MaxStep: world.Step(progress.GetMaxStep()),
 		SavedSteps: progress.GetSavedSteps(), IdleSteps: progress.GetIdleSteps(),
 		ReusedSteps: progress.GetReusedSteps(), SkippedSteps: progress.GetSkippedSteps(),
 		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{}, Budget: spec.GetModel().GetBudget(),
+	}
+	if spec.HasBirths() {
+		result.LivingCount = new(run.CountLiving(progress))
 	}
 	result.IsUsageIncomplete = progress.GetIsUsageIncomplete()
 	result.ServiceVersions = provenance.ListServiceVersions(run)
@@ -242,7 +245,7 @@ func (handler *handler) serveRunList(writer http.ResponseWriter, request *http.R
 }
 
 func (handler *handler) serveBlockers(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
-	agent, id, err := handler.resolveAgent(request, run)
+	life, err := handler.resolveAgent(request, run, world.MaxStep, 0)
 	if err != nil {
 		return err
 	}
@@ -251,15 +254,25 @@ func (handler *handler) serveBlockers(writer http.ResponseWriter, request *http.
 			return err
 		}
 	}
+	lastStep := world.Step(run.GetSpec().GetSteps())
+	if run.GetSpec().HasBirths() { // A removed agent gets 404, unless the last step removes it.
+		_, err := handler.Cluster.GetRecordOfLife(request.Context(), run, life, lastStep, 0)
+		if err != nil && status.Code(err) != codes.FailedPrecondition {
+			return err
+		}
+	}
 	if run.GetState() == pb.RunState_RUN_STATE_COMPLETED {
 		return writeJSON(writer, api.Explanation{Chain: []api.StepStatus{
-			{AgentID: id, Step: world.Step(run.GetSpec().GetSteps()), Phase: api.StateCompleted},
+			{AgentID: life.ID, Step: lastStep, Phase: api.StateCompleted},
 		}})
 	}
 	explanation, err := callCoordinator(request.Context(), handler, rpc.CoordinatorServiceClient.ExplainAgent,
-		&pb.ExplainAgentRequest{RunUid: run.GetUid(), Agent: int32(agent)}, inspectTimeout)
+		&pb.ExplainAgentRequest{RunUid: run.GetUid(), Agent: int32(life.Agent)}, inspectTimeout)
 	if err != nil {
 		return err
+	}
+	if run.GetSpec().HasBirths() && explanation.GetChain()[0].GetAgentId() != life.ID {
+		return newError(api.CodeNotFound, "agent %q was removed", life.ID)
 	}
 	return writeJSON(writer, api.Explanation{Chain: convertSteps(explanation.GetChain())})
 }

@@ -70,6 +70,9 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	}
 	selection := feed.Selection{FirstStep: firstStep, Omitted: projection.FindUnusedParts(fields)}
 	if parameters.Has("agent") {
+		if err := refuseBirths(run, "stream of one agent"); err != nil {
+			return err
+		}
 		agent, err := handler.Cluster.FindAgent(ctx, getUID(run), parameters.Get("agent"))
 		if err != nil {
 			return err

@@ -30,6 +30,11 @@ func (service LookupService) FindAgents(
 		return nil, err
 	}
 	response := new(pb.FindAgentsResponse)
+	if request.GetHasBirths() {
+		response.Agents, err = service.Cluster.findFirstSteps(ctx, world.RunUID(request.GetRunUid()), ids,
+			request.GetIds())
+		return response, err
+	}
 	for _, id := range request.GetIds() {
 		agent, exists := world.AgentIDs(ids).FindIndex(id)
 		if !exists {

@@ -28,7 +28,27 @@ func (cluster *Cluster) MergeMessages(ctx context.Context, request *pb.ReadMessa
 
 func (cluster *Cluster) mergeServedMessages(
 	ctx context.Context, request *pb.ReadMessagesRequest,
-) (_ *pb.MessageList, served []servedData, _ error) {
+) (*pb.MessageList, []servedData, error) {
+	if request.GetRecipientId() != "" && len(request.GetCursors()) == 1 {
+		return cluster.mergeEnvelopes(ctx, request)
+	}
+	ids, err := cluster.GetAgentIDs(ctx, world.RunUID(request.GetRun().GetRunUid()))
+	if err != nil {
+		return nil, nil, err
+	}
+	merged, served, err := cluster.mergeIndexPage(ctx, request)
+	for _, message := range merged {
+		if message.GetFrom() == "" {
+			message.From = ids[message.GetKey().GetSender()]
+		}
+	}
+	return &pb.MessageList{Messages: merged}, served, err
+}
+
+// mergeIndexPage returns the first page of the shards' message indexes.
+func (cluster *Cluster) mergeIndexPage(
+	ctx context.Context, request *pb.ReadMessagesRequest,
+) (_ []*pb.Message, served []servedData, _ error) {
 	run := &pb.Run{Uid: request.GetRun().GetRunUid(), RewindGeneration: request.GetRun().GetRewindGeneration()}
 	ids, err := cluster.GetAgentIDs(ctx, world.RunUID(run.GetUid()))
 	if err != nil {
@@ -66,28 +86,26 @@ func (cluster *Cluster) mergeServedMessages(
 		return nil, nil, err
 	}
 	slices.SortFunc(merged, func(a, b *pb.Message) int { return a.GetKey().Compare(b.GetKey()) })
-	merged = slices.Clone(merged[:min(len(merged), pb.MessagePageSize)])
-	for _, message := range merged {
-		if message.GetFrom() == "" {
-			message.From = ids[message.GetKey().GetSender()]
-		}
-	}
-	return &pb.MessageList{Messages: merged}, served, nil
+	return slices.Clone(merged[:min(len(merged), pb.MessagePageSize)]), served, nil
 }
 
 // ReadMessages returns the first page of the messages from each of cursors on that were sent by lastStep.
 func (cluster *Cluster) ReadMessages(
 	ctx context.Context, run *pb.Run, lastStep world.Step, cursors ...*pb.MailboxKey,
 ) (*pb.MessageList, error) {
-	return cluster.readMessagesAfter(ctx, run, nil, lastStep, cursors...)
+	return cluster.readMessagesAfter(ctx, run, nil, "", lastStep, cursors...)
 }
 
 // readMessagesAfter is ReadMessages, but also fails unless the messages and earlier belong to one history.
 func (cluster *Cluster) readMessagesAfter(
-	ctx context.Context, run *pb.Run, earlier []servedData, lastStep world.Step, cursors ...*pb.MailboxKey,
+	ctx context.Context, run *pb.Run, earlier []servedData, recipientID string, lastStep world.Step,
+	cursors ...*pb.MailboxKey,
 ) (*pb.MessageList, error) {
 	checkedOpenings := cluster.startCachedComparison(ctx, run)
 	request := &pb.ReadMessagesRequest{Run: newRecordSource(0, run), Cursors: cursors, LastStep: int32(lastStep)}
+	if run.GetSpec().HasBirths() {
+		request.RecipientId = recipientID
+	}
 	list, served, err := cluster.mergeServedMessages(ctx, request)
 	if err == nil {
 		err = cluster.checkLookup(ctx, run, lastStep, <-checkedOpenings, slices.Concat(earlier, served))
@@ -98,19 +116,25 @@ func (cluster *Cluster) readMessagesAfter(
 	return list, nil
 }
 
-// ReadInbox returns the messages that a call for key receives. The agent must have saved the step before, and
+// ReadInbox returns the messages of the agent's call for step. The agent must have saved the step before, and
 // every agent the step that is the lookahead before.
-func (cluster *Cluster) ReadInbox(ctx context.Context, run *pb.Run, key world.AgentStep) ([]world.InboxMessage, error) {
-	lookahead := run.GetSpec().GetRules().Lookahead
-	if lookahead == 0 || key.Step <= world.Step(run.GetSpec().GetFirstStep()) {
+func (cluster *Cluster) ReadInbox(
+	ctx context.Context, run *pb.Run, life Life, step world.Step,
+) ([]world.InboxMessage, error) {
+	spec, lookahead := run.GetSpec(), run.GetSpec().GetRules().Lookahead
+	if lookahead == 0 && !spec.HasBirths() || step <= max(life.FirstStep, world.Step(spec.GetFirstStep())) {
 		return nil, nil
 	}
-	previous, served, err := cluster.getServedRecord(ctx, run, world.AgentStep{Agent: key.Agent, Step: key.Step - 1}, 0)
-	if err != nil {
+	previous, served, err := cluster.getServedRecord(ctx, run, life, step-1, 0)
+	if err == nil && previous.IsRemoved {
+		err = newOutsideLifeError(life.ID, step)
+	}
+	if err != nil || lookahead == 0 {
 		return nil, err
 	}
 	cursor := previous.GetInboxCursor(world.Step(run.GetSpec().GetFirstStep()), lookahead)
-	list, err := cluster.readMessagesAfter(ctx, run, served, key.Step-lookahead, pb.NewMailboxKey(key.Agent, cursor))
+	list, err := cluster.readMessagesAfter(ctx, run, served, life.ID, step-lookahead,
+		pb.NewMailboxKey(life.Agent, cursor))
 	inbox, _ := list.SplitInbox()
 	return inbox, err
 }

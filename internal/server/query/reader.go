@@ -20,6 +20,7 @@ type shardReader interface {
 	ListTokens(context.Context, *emptypb.Empty) (*pb.TokenList, error)
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.Progress, error)
 	GetRecord(context.Context, *pb.GetRecordRequest) (*pb.RecordBatch, error)
+	FindChildren(context.Context, *pb.FindChildrenRequest) (*pb.FindChildrenResponse, error)
 	ReadMessages(context.Context, *pb.ReadMessagesRequest) (*pb.MessageList, error)
 	ListAgentIDs(*pb.ShardRun, grpc.ServerStreamingServer[pb.AgentIDs]) error
 	ScanRecords(*pb.ScanRecordsRequest, grpc.ServerStreamingServer[pb.RecordBatch]) error
@@ -42,6 +43,12 @@ func (reader remoteReader) GetProgress(ctx context.Context, request *pb.GetProgr
 
 func (reader remoteReader) GetRecord(ctx context.Context, request *pb.GetRecordRequest) (*pb.RecordBatch, error) {
 	return reader.client.GetRecord(ctx, request)
+}
+
+func (reader remoteReader) FindChildren(
+	ctx context.Context, request *pb.FindChildrenRequest,
+) (*pb.FindChildrenResponse, error) {
+	return reader.client.FindChildren(ctx, request)
 }
 
 func (reader remoteReader) ReadMessages(ctx context.Context, request *pb.ReadMessagesRequest) (*pb.MessageList, error) {

@@ -24,10 +24,14 @@ func (cluster *Cluster) ScanRecords(
 }
 
 // ScanRecordsFrom is ScanRecords without the records before first, which is agent 0 or the key of a visited record.
+// In a run with births, the Agent of a visited record is its rank in the id order of its step.
 func (cluster *Cluster) ScanRecordsFrom(
 	ctx context.Context, run *pb.Run, first world.AgentStep, lastStep world.Step, omitted api.Omission,
 	visit world.RecordVisitor,
 ) error {
+	if run.GetSpec().HasBirths() {
+		return cluster.scanInIDOrder(ctx, run, first, lastStep, omitted, visit)
+	}
 	request := &api.ScanRequest{
 		Selection:  api.Selection{FirstStep: first.Step, LastStep: lastStep, Omitted: omitted},
 		ResumeStep: first.Step, ResumeAgent: first.Agent,

@@ -22,25 +22,35 @@ func (cluster *Cluster) ReadTotals(
 		return totals, nil
 	}
 	sums, latest := map[string]int64{}, make([]world.Counters, spec.GetAgentCount())
-	finishStepsBelow := func(limit world.Step) {
-		for ; next < limit; next++ {
-			totals[next-firstStep] = world.EncodeCounters(sums)
-		}
-	}
-	selection := api.Selection{FirstStep: next, LastStep: lastStep, Omitted: api.AllButPositions}
-	addRecord := func(record *world.Record, _ []byte) error {
-		finishStepsBelow(record.Step)
-		_, _, counters := record.Attributes.Split()
-		if record.IsSpan() && record.Step > selection.FirstStep || bytes.Equal(counters, latest[record.Agent]) {
-			return nil
-		}
-		for name, amount := range latest[record.Agent].All() {
+	replaceCounters := func(agent world.AgentIndex, counters world.Counters) {
+		for name, amount := range latest[agent].All() {
 			sums[string(name)] -= amount
 		}
 		for name, amount := range counters.All() {
 			sums[string(name)] += amount
 		}
-		latest[record.Agent] = world.OverwriteBytes(latest[record.Agent], counters)
+		latest[agent] = world.OverwriteBytes(latest[agent], counters)
+	}
+	var removedAgents []world.AgentIndex
+	finishStepsBelow := func(limit world.Step) {
+		for ; next < limit; next, removedAgents = next+1, nil {
+			totals[next-firstStep] = world.EncodeCounters(sums)
+			for _, agent := range removedAgents {
+				replaceCounters(agent, nil)
+			}
+		}
+	}
+	selection := api.Selection{FirstStep: next, LastStep: lastStep, Omitted: api.AllButPositions}
+	addRecord := func(record *world.Record, _ []byte) error {
+		finishStepsBelow(record.Step)
+		latest = append(latest, make([]world.Counters, max(int(record.Agent)+1-len(latest), 0))...)
+		_, _, counters := record.Attributes.Split()
+		if (!record.IsSpan() || record.Step == selection.FirstStep) && !bytes.Equal(counters, latest[record.Agent]) {
+			replaceCounters(record.Agent, counters)
+		}
+		if record.IsRemoved {
+			removedAgents = append(removedAgents, record.Agent)
+		}
 		return nil
 	}
 	if err := cluster.ScanSelection(ctx, run, &api.ScanRequest{Selection: selection}, addRecord); err != nil {

@@ -149,6 +149,16 @@ func (server *server) GetProgress(ctx context.Context, request *pb.GetProgressRe
 	return progress, err
 }
 
+func (server *server) FindChildren(
+	ctx context.Context, request *pb.FindChildrenRequest,
+) (response *pb.FindChildrenResponse, err error) {
+	err = server.readLinearizable(ctx, request.GetRun().GetShard(), func(local *store.Store) (err error) {
+		response, err = local.FindChildren(getUID(request.GetRun()), request.GetIds())
+		return err
+	})
+	return response, err
+}
+
 func (server *server) GetRecord(ctx context.Context, request *pb.GetRecordRequest) (*pb.RecordBatch, error) {
 	run := request.GetRun()
 	step := world.AgentStep{Agent: world.AgentIndex(request.GetAgent()), Step: world.Step(request.GetStep())}
@@ -162,7 +172,7 @@ func (server *server) GetRecord(ctx context.Context, request *pb.GetRecordReques
 		}
 		defer server.recordReads.Release(1)
 		opening, err := readUnderOpening(local, run, func() (err error) {
-			response.Records, err = local.GetRecord(getUID(run), step)
+			response.Records, err = local.GetRecordOfLife(getUID(run), step, world.Step(request.GetFirstStep()))
 			return err
 		})
 		response.Generation, response.ReopeningNumber = opening.Generation, opening.ReopeningNumber

@@ -161,6 +161,7 @@ func classifyDifferences(saved, submitted *pb.RunSpec) (fixedChanges, answerChan
 		isPrefix := func(prefix string) bool { return strings.HasPrefix(difference.path, prefix) }
 		switch {
 		case slices.Contains(operationalSettings, difference.path):
+		case difference.path == "max_agents" && canChangeMaxAgents(saved, submitted):
 		case slices.ContainsFunc(answerSettingPrefixes, isPrefix):
 			answerChanges = append(answerChanges, difference.text)
 		default:

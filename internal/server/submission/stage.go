@@ -26,7 +26,7 @@ const (
 func createOnShards(ctx context.Context, catalog Catalog, entry *pb.Run) error {
 	spec := entry.GetSpec()
 	create := &pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{
-		RunUid: entry.GetUid(), AgentCount: spec.GetAgentCount(),
+		RunUid: entry.GetUid(), AgentCount: spec.GetAgentCount(), HasBirths: spec.HasBirths(),
 		FirstStep: spec.GetFirstStep(), LastStep: spec.GetSteps(), MaxUsageNames: pb.MaxUsageNames,
 	}}}
 	for shard := range catalog.GetShardCount() {
@@ -69,6 +69,7 @@ func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBu
 	messages := messageReceiver{spec: spec, digest: digest}
 	var batch []initialAgent
 	var previousID string
+	var names initialNames
 	agentCount, batchBytes := 0, 0
 	for request, err := submission.header, error(nil); !errors.Is(err, io.EOF); request, err = submission.receive() {
 		if err != nil {
@@ -77,7 +78,8 @@ func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBu
 		submission.condition = cmp.Or(request.GetCondition(), submission.condition)
 		for _, initial := range request.GetAgents() {
 			agent, err := convertAgent(spec, initial, previousID)
-			err = cmp.Or(err, validateAttributes(spec, world.AgentIndex(agentCount), initial.GetAttributes()))
+			err = cmp.Or(err, validateAttributes(spec, world.AgentIndex(agentCount), initial),
+				names.addAgent(spec, initial))
 			agentCount++
 			if err == nil && agentCount > int(spec.GetAgentCount()) {
 				err = fmt.Errorf("agent_count is only %d", spec.GetAgentCount())
@@ -114,6 +116,9 @@ func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBu
 		return nil, status.Errorf(codes.InvalidArgument, "received %d agents, but agent_count is %d",
 			agentCount, spec.GetAgentCount())
 	}
+	if err := names.checkFollowed(); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 	return digest.Sum(), nil
 }
 
@@ -123,8 +128,11 @@ type initialAgent struct {
 	encodedAttributes world.Attributes
 }
 
-func validateAttributes(spec *pb.RunSpec, index world.AgentIndex, attributes world.Attributes) error {
-	record := world.Record{AgentStep: world.AgentStep{Agent: index}, Attributes: attributes}
+func validateAttributes(spec *pb.RunSpec, index world.AgentIndex, initial *pb.InitialAgent) error {
+	record := world.Record{AgentStep: world.AgentStep{Agent: index}, Attributes: initial.GetAttributes()}
+	if spec.HasBirths() {
+		record.ID = []byte(initial.GetId())
+	}
 	return spec.ValidateSections(&record)
 }
 
@@ -163,6 +171,9 @@ func buildInitialRecord(spec *pb.RunSpec, index world.AgentIndex, agent *world.A
 	record := &world.Record{
 		AgentStep: world.AgentStep{Agent: index, Step: step}, Position: agent.Position,
 		Public: world.Value{Step: step, Bytes: agent.Public}, Private: world.Value{Step: step, Bytes: agent.Private},
+	}
+	if spec.HasBirths() {
+		record.ID = []byte(agent.ID)
 	}
 	if agent.Idle != nil {
 		record.Idle = *agent.Idle

@@ -40,6 +40,8 @@ type call struct {
 	record []byte
 	// isRecordHeld is set if the ActionSave for record follows TakeMessage instead of FinishCall.
 	isRecordHeld bool
+	// hasUndecidedName is set from HoldRecord until DecideNames.
+	hasUndecidedName bool
 }
 
 func (call *call) isRunning() bool {

@@ -35,7 +35,9 @@ func (record *Record) isCurrent() bool {
 	return record.call.shard == record.shard && record.call.isSaving()
 }
 
-func (call *call) isSaving() bool { return call.validity == validityConfirmed && call.record != nil }
+func (call *call) isSaving() bool {
+	return call.validity == validityConfirmed && call.record != nil && !call.hasUndecidedName
+}
 
 func (table *Table) getShard(id int) *shard {
 	if table.shards[id] == nil {

@@ -32,6 +32,8 @@ type Attempt struct {
 	PrivateOutline outline.Outline
 	// AgentFinder may be nil. The ids in the response are then not checked.
 	AgentFinder AgentFinder
+	// LifeFinder takes its place in a run with births.
+	LifeFinder LifeFinder
 	// URLIndex selects one of the model's URLs, modulo their number.
 	URLIndex int
 	// IdempotencyKey is the result of FormatIdempotencyKey. The header adds a digest of the body.
@@ -74,6 +76,10 @@ type Result struct {
 	// These require Attempt.AgentFinder. EncodedAttributes is nil if Attributes is the pointer in the request.
 	EncodedAttributes world.Attributes
 	EncodedSend       world.SentMessages
+	Spawn             []world.Agent
+	IsRemoved         bool
+	// UndecidedNames has the ids that make the response invalid unless a birth that is not saved yet has them.
+	UndecidedNames []string
 	// PrivateOutline describes Private, or is zero.
 	PrivateOutline outline.Outline
 	// With kind openai, RequestedModel is the rendered model.openai.model, and ServedModel is the name in the
@@ -88,11 +94,12 @@ type Result struct {
 
 // Caller calls the model of one run. It is safe for concurrent use.
 type Caller struct {
-	rules          world.Rules
-	counterNames   []string
-	timeout        time.Duration
-	stubParameters string
-	budget         map[string]float64
+	rules              world.Rules
+	counterNames       []string
+	hasInitialChildIDs bool
+	timeout            time.Duration
+	stubParameters     string
+	budget             map[string]float64
 	// versionDigest covers the settings that can change answers without changing the body. Unlike
 	// pb.Model.ComputeAnswerDigest it is equal in all builds, as the keys of one step must be.
 	versionDigest uint64
@@ -111,13 +118,14 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 		return nil, err
 	}
 	caller := &Caller{
-		rules:          spec.GetRules(),
-		counterNames:   spec.GetCounterNames(),
-		timeout:        settings.GetTimeout().AsDuration(),
-		stubParameters: settings.GetStub(),
-		budget:         settings.GetBudget(),
-		versionDigest:  world.ComputeDigest(fmt.Appendf(nil, "%x %x", settings.GetVersion(), settings.GetStub())),
-		endpoints:      endpoints,
+		rules:              spec.GetRules(),
+		counterNames:       spec.GetCounterNames(),
+		hasInitialChildIDs: spec.GetHasInitialChildIds(),
+		timeout:            settings.GetTimeout().AsDuration(),
+		stubParameters:     settings.GetStub(),
+		budget:             settings.GetBudget(),
+		versionDigest:      world.ComputeDigest(fmt.Appendf(nil, "%x %x", settings.GetVersion(), settings.GetStub())),
+		endpoints:          endpoints,
 	}
 	if settings.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
 		caller.adapter, err = openai.NewAdapter(spec)

@@ -21,6 +21,9 @@ var errLookupFailed = errors.New("cannot resolve the ids in the response")
 // resolveIDs sets the encoded fields of result. An unknown id is an error, except as the recipient of a completion's
 // message: language models invent names, so that message returns to its sender.
 func (caller *Caller) resolveIDs(attempt *Attempt, result *Result) error {
+	if caller.rules.HasBirths {
+		return caller.resolveNames(attempt, result)
+	}
 	sender := &attempt.Request.Agent
 	hasNewAttributes := result.Attributes != nil && result.Attributes != sender.Attributes
 	if attempt.AgentFinder == nil || !hasNewAttributes && len(result.Send) == 0 {

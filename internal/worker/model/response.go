@@ -48,6 +48,9 @@ func ParseResponse(body []byte, rules world.Rules, request *world.Request, count
 		x:      int64(previous.Position.X), y: int64(previous.Position.Y),
 		keys: keySet{allowed: responseKeys},
 	}
+	if rules.HasBirths {
+		parser.keys.allowed = responseKeysWithBirths
+	}
 	err := visitMembers(body, parser.parseMember)
 	result := parser.result
 	if err != nil {
@@ -66,6 +69,9 @@ func ParseResponse(body []byte, rules world.Rules, request *world.Request, count
 	if err == nil {
 		result.ZeroCounters = findZeroCounters(parser.attributes.Counters, counterNames)
 		result.Send, err = parseSend(parser.send, rules)
+	}
+	if err == nil && rules.HasBirths {
+		err = parser.parseBirths(&result, rules, request, counterNames)
 	}
 	return result, err
 }
@@ -164,10 +170,10 @@ type responseParser struct {
 	result Result
 	x, y   int64
 	// idle is parsed last, because its path starts at x and y.
-	idle       jsontext.Value
-	send       jsontext.Value
-	attributes AttributeValues
-	keys       keySet
+	idle                jsontext.Value
+	send, spawn, remove jsontext.Value
+	attributes          AttributeValues
+	keys                keySet
 }
 
 var responseKeys = []string{
@@ -202,6 +208,10 @@ func (parser *responseParser) parseMember(name string, value jsontext.Value) err
 		parser.attributes.Counters = value
 	case "send":
 		parser.send = value
+	case "spawn":
+		parser.spawn = value
+	case "remove":
+		parser.remove = value
 	case "usage":
 		if value.Kind() != 'n' {
 			err = visitMembers(value, parser.parseUsageMember)
