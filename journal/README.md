@@ -31,6 +31,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [latency-near-the-target](latency-near-the-target.md): a healthy backend that the window mistook for a queue.
 - [second-admission-controller](second-admission-controller.md): the generator of backends, and the previous controller.
 - [first-admission-controller](first-admission-controller.md): its predecessor, the first window, and the health of endpoints.
+- [circuit-breakers](circuit-breakers.md): outages, own failures and skipped steps.
 - [failure-attribution](failure-attribution.md): whether a step, a path or an endpoint causes a failure.
 - [budgets](budgets.md): reserving calls so that no crash exceeds a budget, and estimating unknown costs.
 - [cost-forecast](cost-forecast.md): extrapolating a pilot's usage when prompts grow.

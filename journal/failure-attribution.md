@@ -1,5 +1,7 @@
 # Attributing failures
 
+[Circuit breakers](circuit-breakers.md) have replaced the rules for steps, paths, runs and endpoints below.
+
 ## The problem
 
 Every reaction to a failure reached further than its evidence. Failures were counted for each worker, so one run's wrong URL suspended

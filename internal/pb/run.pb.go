@@ -698,12 +698,12 @@ type Ledger struct {
 	EndpointLimits map[uint64]*EndpointLimits `protobuf:"bytes,14,rep,name=endpoint_limits,json=endpointLimits,proto3" json:"endpoint_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// No part of the bound either: the unsaved steps of a paused run that have had a response refused.
 	KeyVariants []*KeyVariant `protobuf:"bytes,21,rep,name=key_variants,json=keyVariants,proto3" json:"key_variants,omitempty"`
-	// No part of the bound either: an unsaved step that was rejected while the service answered other steps.
-	RejectedStep *RejectedStep `protobuf:"bytes,22,opt,name=rejected_step,json=rejectedStep,proto3" json:"rejected_step,omitempty"`
-	// No part of the bound either: the hashes of the endpoints that have ever served the run, in ascending order.
-	ServedEndpoints []uint64 `protobuf:"fixed64,40,rep,packed,name=served_endpoints,json=servedEndpoints,proto3" json:"served_endpoints,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No part of the bound either: a hash of each URL that has ever served the run, in ascending order.
+	ServedUrls []uint64 `protobuf:"fixed64,40,rep,packed,name=served_urls,json=servedUrls,proto3" json:"served_urls,omitempty"`
+	// No part of the bound either: the request that the coordinator repeats to test whether an endpoint works.
+	KeptInput     *KeptInput `protobuf:"bytes,41,opt,name=kept_input,json=keptInput,proto3" json:"kept_input,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -820,70 +820,18 @@ func (x *Ledger) GetKeyVariants() []*KeyVariant {
 	return nil
 }
 
-func (x *Ledger) GetRejectedStep() *RejectedStep {
+func (x *Ledger) GetServedUrls() []uint64 {
 	if x != nil {
-		return x.RejectedStep
+		return x.ServedUrls
 	}
 	return nil
 }
 
-func (x *Ledger) GetServedEndpoints() []uint64 {
+func (x *Ledger) GetKeptInput() *KeptInput {
 	if x != nil {
-		return x.ServedEndpoints
+		return x.KeptInput
 	}
 	return nil
-}
-
-type RejectedStep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Agent         int32                  `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
-	Step          int32                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RejectedStep) Reset() {
-	*x = RejectedStep{}
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RejectedStep) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RejectedStep) ProtoMessage() {}
-
-func (x *RejectedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RejectedStep.ProtoReflect.Descriptor instead.
-func (*RejectedStep) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RejectedStep) GetAgent() int32 {
-	if x != nil {
-		return x.Agent
-	}
-	return 0
-}
-
-func (x *RejectedStep) GetStep() int32 {
-	if x != nil {
-		return x.Step
-	}
-	return 0
 }
 
 // KeyVariant is the Task.key_variant of a step's next attempt.
@@ -898,7 +846,7 @@ type KeyVariant struct {
 
 func (x *KeyVariant) Reset() {
 	*x = KeyVariant{}
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +858,7 @@ func (x *KeyVariant) String() string {
 func (*KeyVariant) ProtoMessage() {}
 
 func (x *KeyVariant) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +871,7 @@ func (x *KeyVariant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVariant.ProtoReflect.Descriptor instead.
 func (*KeyVariant) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeyVariant) GetAgent() int32 {
@@ -968,7 +916,7 @@ type EndpointLimits struct {
 
 func (x *EndpointLimits) Reset() {
 	*x = EndpointLimits{}
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +928,7 @@ func (x *EndpointLimits) String() string {
 func (*EndpointLimits) ProtoMessage() {}
 
 func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +941,7 @@ func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointLimits.ProtoReflect.Descriptor instead.
 func (*EndpointLimits) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EndpointLimits) GetWindow() float32 {
@@ -1070,7 +1018,7 @@ type CostSample struct {
 
 func (x *CostSample) Reset() {
 	*x = CostSample{}
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1030,7 @@ func (x *CostSample) String() string {
 func (*CostSample) ProtoMessage() {}
 
 func (x *CostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1043,7 @@ func (x *CostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostSample.ProtoReflect.Descriptor instead.
 func (*CostSample) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CostSample) GetTotal() float64 {
@@ -1169,7 +1117,7 @@ type ReportedCosts struct {
 
 func (x *ReportedCosts) Reset() {
 	*x = ReportedCosts{}
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1129,7 @@ func (x *ReportedCosts) String() string {
 func (*ReportedCosts) ProtoMessage() {}
 
 func (x *ReportedCosts) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1142,7 @@ func (x *ReportedCosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedCosts.ProtoReflect.Descriptor instead.
 func (*ReportedCosts) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportedCosts) GetTotal() float64 {
@@ -1242,7 +1190,7 @@ type ModelChange struct {
 
 func (x *ModelChange) Reset() {
 	*x = ModelChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1202,7 @@ func (x *ModelChange) String() string {
 func (*ModelChange) ProtoMessage() {}
 
 func (x *ModelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1215,7 @@ func (x *ModelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelChange.ProtoReflect.Descriptor instead.
 func (*ModelChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ModelChange) GetMinStep() int32 {
@@ -1369,7 +1317,7 @@ type RunSpec struct {
 
 func (x *RunSpec) Reset() {
 	*x = RunSpec{}
-	mi := &file_outstep_v1_run_proto_msgTypes[11]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1329,7 @@ func (x *RunSpec) String() string {
 func (*RunSpec) ProtoMessage() {}
 
 func (x *RunSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[11]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1342,7 @@ func (x *RunSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSpec.ProtoReflect.Descriptor instead.
 func (*RunSpec) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunSpec) GetSeed() uint64 {
@@ -1570,7 +1518,7 @@ type ForkOrigin struct {
 
 func (x *ForkOrigin) Reset() {
 	*x = ForkOrigin{}
-	mi := &file_outstep_v1_run_proto_msgTypes[12]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1530,7 @@ func (x *ForkOrigin) String() string {
 func (*ForkOrigin) ProtoMessage() {}
 
 func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[12]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1543,7 @@ func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkOrigin.ProtoReflect.Descriptor instead.
 func (*ForkOrigin) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ForkOrigin) GetRun() string {
@@ -1657,7 +1605,7 @@ type WakeTest struct {
 
 func (x *WakeTest) Reset() {
 	*x = WakeTest{}
-	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	mi := &file_outstep_v1_run_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1617,7 @@ func (x *WakeTest) String() string {
 func (*WakeTest) ProtoMessage() {}
 
 func (x *WakeTest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	mi := &file_outstep_v1_run_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1630,7 @@ func (x *WakeTest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeTest.ProtoReflect.Descriptor instead.
 func (*WakeTest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WakeTest) GetRun() string {
@@ -1724,7 +1672,7 @@ type ParamChange struct {
 
 func (x *ParamChange) Reset() {
 	*x = ParamChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[14]
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1684,7 @@ func (x *ParamChange) String() string {
 func (*ParamChange) ProtoMessage() {}
 
 func (x *ParamChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[14]
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1697,7 @@ func (x *ParamChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParamChange.ProtoReflect.Descriptor instead.
 func (*ParamChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ParamChange) GetStep() int32 {
@@ -1798,7 +1746,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[15]
+	mi := &file_outstep_v1_run_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1758,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[15]
+	mi := &file_outstep_v1_run_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1771,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{15}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -1950,7 +1898,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\x1a\x1boutstep/v1/provenance.proto\"\xbf\x06\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x17outstep/v1/replay.proto\"\xbf\x06\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -2020,7 +1968,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aD\n" +
 	"\x16UnreservedAmountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc4\a\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc6\a\n" +
 	"\x06Ledger\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12%\n" +
@@ -2035,9 +1983,11 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\fcost_samples\x18\n" +
 	" \x03(\v2#.outstep.v1.Ledger.CostSamplesEntryR\vcostSamples\x12O\n" +
 	"\x0fendpoint_limits\x18\x0e \x03(\v2&.outstep.v1.Ledger.EndpointLimitsEntryR\x0eendpointLimits\x129\n" +
-	"\fkey_variants\x18\x15 \x03(\v2\x16.outstep.v1.KeyVariantR\vkeyVariants\x12=\n" +
-	"\rrejected_step\x18\x16 \x01(\v2\x18.outstep.v1.RejectedStepR\frejectedStep\x12)\n" +
-	"\x10served_endpoints\x18( \x03(\x06R\x0fservedEndpoints\x1a?\n" +
+	"\fkey_variants\x18\x15 \x03(\v2\x16.outstep.v1.KeyVariantR\vkeyVariants\x12\x1f\n" +
+	"\vserved_urls\x18( \x03(\x06R\n" +
+	"servedUrls\x124\n" +
+	"\n" +
+	"kept_input\x18) \x01(\v2\x15.outstep.v1.KeptInputR\tkeptInput\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aV\n" +
@@ -2046,10 +1996,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.CostSampleR\x05value:\x028\x01\x1a]\n" +
 	"\x13EndpointLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.outstep.v1.EndpointLimitsR\x05value:\x028\x01\"8\n" +
-	"\fRejectedStep\x12\x14\n" +
-	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x05R\x04step\"P\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.outstep.v1.EndpointLimitsR\x05value:\x028\x01J\x04\b\x16\x10\x17R\rrejected_step\"P\n" +
 	"\n" +
 	"KeyVariant\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x12\n" +
@@ -2200,7 +2147,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(ModelChangeKind)(0),        // 1: outstep.v1.ModelChangeKind
@@ -2212,75 +2159,75 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(*Reruns)(nil),              // 7: outstep.v1.Reruns
 	(*Reservation)(nil),         // 8: outstep.v1.Reservation
 	(*Ledger)(nil),              // 9: outstep.v1.Ledger
-	(*RejectedStep)(nil),        // 10: outstep.v1.RejectedStep
-	(*KeyVariant)(nil),          // 11: outstep.v1.KeyVariant
-	(*EndpointLimits)(nil),      // 12: outstep.v1.EndpointLimits
-	(*CostSample)(nil),          // 13: outstep.v1.CostSample
-	(*ReportedCosts)(nil),       // 14: outstep.v1.ReportedCosts
-	(*ModelChange)(nil),         // 15: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 16: outstep.v1.RunSpec
-	(*ForkOrigin)(nil),          // 17: outstep.v1.ForkOrigin
-	(*WakeTest)(nil),            // 18: outstep.v1.WakeTest
-	(*ParamChange)(nil),         // 19: outstep.v1.ParamChange
-	(*Model)(nil),               // 20: outstep.v1.Model
-	nil,                         // 21: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 22: outstep.v1.Reruns.UsageEntry
-	nil,                         // 23: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 24: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 25: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 26: outstep.v1.Reservation.MaxCostsEntry
-	nil,                         // 27: outstep.v1.Reservation.CostCeilingsEntry
-	nil,                         // 28: outstep.v1.Reservation.UnreservedAmountsEntry
-	nil,                         // 29: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 30: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 31: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 32: outstep.v1.RunSpec.LabelsEntry
-	nil,                         // 33: outstep.v1.Model.BudgetEntry
-	nil,                         // 34: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 35: outstep.v1.Model.MaxUsagePerCallEntry
-	(*Provenance)(nil),          // 36: outstep.v1.Provenance
+	(*KeyVariant)(nil),          // 10: outstep.v1.KeyVariant
+	(*EndpointLimits)(nil),      // 11: outstep.v1.EndpointLimits
+	(*CostSample)(nil),          // 12: outstep.v1.CostSample
+	(*ReportedCosts)(nil),       // 13: outstep.v1.ReportedCosts
+	(*ModelChange)(nil),         // 14: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 15: outstep.v1.RunSpec
+	(*ForkOrigin)(nil),          // 16: outstep.v1.ForkOrigin
+	(*WakeTest)(nil),            // 17: outstep.v1.WakeTest
+	(*ParamChange)(nil),         // 18: outstep.v1.ParamChange
+	(*Model)(nil),               // 19: outstep.v1.Model
+	nil,                         // 20: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 21: outstep.v1.Reruns.UsageEntry
+	nil,                         // 22: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 23: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 24: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 25: outstep.v1.Reservation.MaxCostsEntry
+	nil,                         // 26: outstep.v1.Reservation.CostCeilingsEntry
+	nil,                         // 27: outstep.v1.Reservation.UnreservedAmountsEntry
+	nil,                         // 28: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 29: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 30: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 31: outstep.v1.RunSpec.LabelsEntry
+	nil,                         // 32: outstep.v1.Model.BudgetEntry
+	nil,                         // 33: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 34: outstep.v1.Model.MaxUsagePerCallEntry
+	(*Provenance)(nil),          // 35: outstep.v1.Provenance
+	(*KeptInput)(nil),           // 36: outstep.v1.KeptInput
 	(*OpenAI)(nil),              // 37: outstep.v1.OpenAI
 	(*durationpb.Duration)(nil), // 38: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	16, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	15, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	15, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	36, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
-	21, // 4: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	14, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	35, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
+	20, // 4: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	9,  // 5: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	7,  // 6: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	22, // 7: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	23, // 8: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	24, // 9: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	25, // 10: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	26, // 11: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
-	27, // 12: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
-	28, // 13: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
-	29, // 14: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	30, // 15: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	31, // 16: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
-	11, // 17: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
-	10, // 18: outstep.v1.Ledger.rejected_step:type_name -> outstep.v1.RejectedStep
-	14, // 19: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
+	21, // 7: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	22, // 8: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	23, // 9: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	24, // 10: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	25, // 11: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
+	26, // 12: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
+	27, // 13: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
+	28, // 14: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	29, // 15: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	30, // 16: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	10, // 17: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
+	36, // 18: outstep.v1.Ledger.kept_input:type_name -> outstep.v1.KeptInput
+	13, // 19: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
 	1,  // 20: outstep.v1.ModelChange.kind:type_name -> outstep.v1.ModelChangeKind
 	2,  // 21: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	20, // 22: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	19, // 23: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
-	17, // 24: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
-	32, // 25: outstep.v1.RunSpec.labels:type_name -> outstep.v1.RunSpec.LabelsEntry
-	18, // 26: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
+	19, // 22: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	18, // 23: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	16, // 24: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
+	31, // 25: outstep.v1.RunSpec.labels:type_name -> outstep.v1.RunSpec.LabelsEntry
+	17, // 26: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
 	3,  // 27: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
 	37, // 28: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
 	38, // 29: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
 	38, // 30: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	33, // 31: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	34, // 32: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	35, // 33: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	32, // 31: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	33, // 32: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	34, // 33: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
 	4,  // 34: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
 	8,  // 35: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	13, // 36: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	12, // 37: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	12, // 36: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	11, // 37: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
 	38, // [38:38] is the sub-list for method output_type
 	38, // [38:38] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
@@ -2295,6 +2242,7 @@ func file_outstep_v1_run_proto_init() {
 	}
 	file_outstep_v1_openai_proto_init()
 	file_outstep_v1_provenance_proto_init()
+	file_outstep_v1_replay_proto_init()
 	file_outstep_v1_run_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2302,7 +2250,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   31,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

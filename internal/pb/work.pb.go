@@ -627,8 +627,10 @@ type CallReport struct {
 	IsTruncationProbe bool `protobuf:"varint,19,opt,name=is_truncation_probe,json=isTruncationProbe,proto3" json:"is_truncation_probe,omitempty"`
 	// With OUTCOME_INVALID: the response shows that the endpoint cannot serve the run, whatever the step.
 	IsEndpointFault bool `protobuf:"varint,40,opt,name=is_endpoint_fault,json=isEndpointFault,proto3" json:"is_endpoint_fault,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With OUTCOME_FATAL: the worker lacks a setting that every call of the run needs, such as its credentials.
+	LacksSetting  bool `protobuf:"varint,41,opt,name=lacks_setting,json=lacksSetting,proto3" json:"lacks_setting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallReport) Reset() {
@@ -762,6 +764,13 @@ func (x *CallReport) GetIsTruncationProbe() bool {
 func (x *CallReport) GetIsEndpointFault() bool {
 	if x != nil {
 		return x.IsEndpointFault
+	}
+	return false
+}
+
+func (x *CallReport) GetLacksSetting() bool {
+	if x != nil {
+		return x.LacksSetting
 	}
 	return false
 }
@@ -1127,7 +1136,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x1b\n" +
-	"\turl_index\x18\b \x01(\x05R\burlIndex\"\xae\x05\n" +
+	"\turl_index\x18\b \x01(\x05R\burlIndex\"\xd3\x05\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -1148,7 +1157,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"isPathLost\x123\n" +
 	"\x16may_be_quota_exhausted\x18\x12 \x01(\bR\x13mayBeQuotaExhausted\x12.\n" +
 	"\x13is_truncation_probe\x18\x13 \x01(\bR\x11isTruncationProbe\x12*\n" +
-	"\x11is_endpoint_fault\x18( \x01(\bR\x0fisEndpointFault\x1a8\n" +
+	"\x11is_endpoint_fault\x18( \x01(\bR\x0fisEndpointFault\x12#\n" +
+	"\rlacks_setting\x18) \x01(\bR\flacksSetting\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

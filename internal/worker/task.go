@@ -256,7 +256,7 @@ func (task *task) buildReport(usage []world.Usage, err error) *pb.CallReport {
 		report.Outcome, report.Error, usage = failure.Outcome, failure.Message, failure.Usage
 		report.Unbilled, report.IsPathLost = failure.Unbilled, failure.IsPathLost
 		report.HttpStatus, report.MayBeQuotaExhausted = int32(failure.Status), failure.MayBeQuotaExhausted
-		report.IsTruncationProbe = failure.IsTruncationProbe
+		report.IsTruncationProbe, report.LacksSetting = failure.IsTruncationProbe, task.settings.err != nil
 		if failure.RetryAfter > 0 {
 			report.RetryAfter = durationpb.New(failure.RetryAfter)
 		}

@@ -51,7 +51,8 @@ func TestRunMetricsFollowAPauseALostWorkerAFailoverAndADeletion(t *testing.T) {
 		}
 	})
 	cluster := startCluster(t, localcluster.Config{WorkerCount: 1, SlotCount: 4})
-	run := cluster.submitRun(t, model.writeScenario(t, 3, buildAgentLines(1)...), "--set", "model.budget.calls=1000")
+	path := model.writeScenario(t, 3, buildAgentLines(1)...)
+	run := cluster.submitRun(t, path, "--set", "model.budget.calls=9")
 	model.waitForCalls(t, 1)
 	servers := slices.Clone(cluster.Servers)
 	run.waitForMetrics(servers, `state{RUN,state="running"} 1`, `running_calls{RUN} 1`, `endpoints{RUN} 1`,
@@ -61,7 +62,7 @@ func TestRunMetricsFollowAPauseALostWorkerAFailoverAndADeletion(t *testing.T) {
 	require.NoError(t, cluster.Workers[0].Restart())
 	durableSamples := []string{
 		`state{RUN,state="paused"} 1`, `state{RUN,state="running"} 0`, `min_step{RUN} 2`, `saved_steps{RUN} 2`,
-		`usage{name="tokens",RUN} 20`, `usage{name="calls",RUN} 9`, `budget{name="calls",RUN} 1000`,
+		`usage{name="tokens",RUN} 20`, `usage{name="calls",RUN} 9`, `budget{name="calls",RUN} 9`,
 	}
 	run.waitForMetrics(servers, durableSamples...)
 	run.waitForMetrics(servers, `succeeded_calls_total{RUN} 2`, `call_seconds_count{RUN} 2`,
@@ -78,6 +79,7 @@ func TestRunMetricsFollowAPauseALostWorkerAFailoverAndADeletion(t *testing.T) {
 	run.waitForMetrics(servers, durableSamples...)
 
 	isRepaired.Store(true)
+	run.startSubmit(path, "--set", "model.budget.calls=1000").requireExit(0)
 	run.runCommand("resume")
 	run.waitForMetrics(servers, `state{RUN,state="completed"} 1`, `usage{name="tokens",RUN} 30`)
 	run.runCommand("delete")

@@ -250,7 +250,7 @@ func TestInvalidResponsesAreRetriedWithANewKey(t *testing.T) {
 	require.Len(t, keys, 2*len(invalidBodies))
 }
 
-func TestFiveInvalidResponsesPauseTheRunUntilResume(t *testing.T) {
+func TestInvalidResponsesToOneStepPauseTheRunUntilResume(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var isFixed atomic.Bool
@@ -262,10 +262,12 @@ func TestFiveInvalidResponsesPauseTheRunUntilResume(t *testing.T) {
 		}
 	})
 	run := getSharedCluster(t, 3).submitRun(t, model.writeScenario(t, 2, buildAgentLines(2)...))
-	run.startCommand("wait").requireExit(1, "paused", `"a01"`, "step 2", "max_speed")
+	run.startCommand("wait").requireExit(1, "paused", `"a01"`, "step 2", "max_speed", "model.max_skipped_steps")
 	run.requireHTTPError("/agents/a01/steps/2", http.StatusConflict, "not_saved_yet")
-	calls := slices.DeleteFunc(model.getCalls(), func(call *call) bool { return call.Agent.ID != "a01" })
-	require.Equal(t, 4, calls[len(calls)-1].attemptIndex)
+	calls := slices.DeleteFunc(model.getCalls(), func(call *call) bool {
+		return call.Agent.ID != "a01" || call.Step != 2
+	})
+	require.InDelta(t, 15, len(calls), 5, "5 attempts, and the own failures that so few other calls require")
 	require.Equal(t, calls[len(calls)-1].body+"\n", run.runCommand("input", "a01", "2", "--json"))
 	require.Contains(t, run.runCommand("status"), `{"x":77,"output":"\u009b2J"}`)
 	require.NotContains(t, run.runCommand("status", "--json"), "\u009b")

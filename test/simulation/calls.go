@@ -68,7 +68,9 @@ func (s *Simulation) observeRestoredCatalog() {
 func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
 	s.logger.Debug("call", "worker", t.worker.id, "uid", t.Run, "agent", t.Agent, "step", t.Step, "outcome", outcome)
 	s.counts["model call"]++
-	if t.Predicted {
+	if t.IsReplay {
+		s.counts[replayEvent]++
+	} else if t.Predicted {
 		s.counts["prediction"]++
 	} else if t.isSpeculative() {
 		s.counts["hedge"]++

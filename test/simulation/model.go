@@ -33,6 +33,7 @@ type modelSettings struct {
 	responses map[string]response
 	// scriptedPaths makes the response at each of its steps declare a period with that path, which never wakes.
 	scriptedPaths map[world.AgentStep][]world.Position
+	skipSettings
 }
 
 var failureOutcomes = []pb.Outcome{pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED, pb.Outcome_OUTCOME_INVALID}
@@ -40,7 +41,9 @@ var failureOutcomes = []pb.Outcome{pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCO
 // callModel answers the task's request. Every attempt has
 // another output, so a recomputed step cannot pass for a lost one.
 func (s *Simulation) callModel(t *task) (latency time.Duration, outcome pb.Outcome, record []byte) {
-	if s.drawBool(s.failureRate) {
+	if failure, isFaulty := s.faultySteps[t.AgentStep]; isFaulty {
+		outcome = failure
+	} else if s.drawBool(s.failureRate) {
 		outcome = drawElement(s, failureOutcomes)
 	} else {
 		record = world.AppendRecord(nil, s.drawRecord(t))

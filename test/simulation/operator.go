@@ -76,6 +76,8 @@ func (o *operator) sendNextRequest() bool {
 		return false
 	case entry.CheckBudgets(nil) != nil:
 		o.raiseBudget(c, uid, finish)
+	case needsHigherSkipLimit(entry):
+		o.raiseBudget(c, uid, func(coordinator.Reply) { o.resumeRun(c, uid, finish) })
 	default:
 		o.resumeRun(c, uid, finish)
 	}
@@ -121,6 +123,7 @@ func (o *operator) raiseBudget(c *coordinatorDriver, uid world.RunUID, onDone fu
 				o.counts["raised budget"]++
 				budget[pb.CallsUsage] += increase
 			}
+			o.raiseSkipLimit(entry)
 			return nil
 		}}
 	}, onDone)

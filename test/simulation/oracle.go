@@ -103,6 +103,9 @@ func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, saved *a
 		return
 	}
 	s.checkPauseStep(t.uid, saved.Step, "saved")
+	if saved.IsSkipped() {
+		s.checkSkippedStep(t, saved)
+	}
 	derived := s.deriveHistory(t, saved.Step-1)
 	derived.checkState(saved, "")
 	if saved.IsSpan() {

@@ -139,6 +139,10 @@ func (t *task) fetchValue(missing valueReference) {
 func (t *task) beginCall() {
 	w := t.worker
 	t.isRunning = true
+	if t.SkipError != "" {
+		t.skipStep()
+		return
+	}
 	if w.getRemainingLease() < minLeaseToStartCall || !w.table.BeginCall(t.handle, t.computeRecheckDigest()) {
 		t.finishCall(pb.Outcome_OUTCOME_CANCELED, nil)
 		return

@@ -59,6 +59,7 @@ type modelSection struct {
 	URLs               []string           `json:"urls"`
 	Timeout            time.Duration      `json:"timeout"`
 	RetryTimeout       time.Duration      `json:"retry_timeout"`
+	MaxSkippedSteps    int64              `json:"max_skipped_steps"`
 	Version            string             `json:"version"`
 	MaxCallsPerSecond  float64            `json:"max_calls_per_second"`
 	MaxConcurrentCalls int32              `json:"max_concurrent_calls"`
@@ -235,7 +236,7 @@ func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 		Kind: kind, Version: section.Version, Urls: section.URLs, DispatchOrder: dispatchOrder,
 		Timeout: durationpb.New(section.Timeout), RetryTimeout: durationpb.New(section.RetryTimeout),
 		MaxCallsPerSecond: section.MaxCallsPerSecond, MaxConcurrentCalls: section.MaxConcurrentCalls,
-		CallsPerEndpoint:  section.CallsPerEndpoint,
+		CallsPerEndpoint: section.CallsPerEndpoint, MaxSkippedSteps: section.MaxSkippedSteps,
 		MaxUsagePerSecond: section.MaxUsagePerSecond, MaxUsagePerCall: section.MaxUsagePerCall,
 		Budget: section.Budget, HedgeBudget: section.Hedging.Budget,
 		PredictionBudget: section.Prediction.Budget,

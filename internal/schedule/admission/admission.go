@@ -63,8 +63,6 @@ type End struct {
 	HasTimedOut      bool
 	// AcceptsNoCall is set if rejections have lasted so long that RetryAfter applies whatever the controller measures.
 	AcceptsNoCall bool
-	// IsRetry is set if the step has failed before, so that its rejection may concern only that step.
-	IsRetry bool
 	// IsStepFailure marks a rejection or error that is attributed to its step, and has OUTCOME_CANCELED.
 	IsStepFailure bool
 	// HasPrefixCache is set if the call's run has measured a prefix cache, which queued calls would evict.

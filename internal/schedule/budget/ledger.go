@@ -133,7 +133,7 @@ func copyTotals(source *pb.Ledger) *pb.Ledger {
 	totals := &pb.Ledger{UnsavedUsage: map[string]float64{}}
 	proto.Merge(totals, source)
 	totals.WorkerIds, totals.WorkerSessionNumbers, totals.WorkerCalls = nil, nil, nil
-	totals.EndpointLimits, totals.KeyVariants, totals.RejectedStep = nil, nil, nil
+	totals.EndpointLimits, totals.KeyVariants, totals.ServedUrls, totals.KeptInput = nil, nil, nil, nil
 	return totals
 }
 

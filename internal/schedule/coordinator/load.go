@@ -53,8 +53,6 @@ type load struct {
 	values *valueTable
 	// board is the dispatcher's scoreboard, from phaseLoaded on. It is used for regions.
 	board *scoreboard.Scoreboard
-	// keptTasks, which may be nil, has the tasks with dispatch.Start.KeepsInput.
-	keptTasks map[world.AgentStep]Task
 	// hasNewProgress is set while the run is in Core.advancedRuns.
 	hasNewProgress bool
 	// keepsHistories is set by Config.RunsWithFollows, or once a load has failed with errFollowedStateDiscarded.

@@ -50,7 +50,7 @@ func (core *Core) checkResponder(worker dispatch.WorkerID, report *pb.CallReport
 	failure := proto.CloneOf(report)
 	failure.Outcome = pb.Outcome_OUTCOME_CANCELED
 	if decision >= provenance.EarlierVersion {
-		failure.Outcome, failure.IsEndpointFault = pb.Outcome_OUTCOME_FAILED, true
+		failure.Outcome, failure.IsEndpointFault = pb.Outcome_OUTCOME_INVALID, true
 		failure.Error = provenance.DescribeOutage(core.catalog.Get(uid), responder)
 	}
 	return failure

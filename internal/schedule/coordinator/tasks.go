@@ -33,25 +33,10 @@ func (core *Core) buildTasks(starts []dispatch.Start) {
 		}
 	})
 	for index := range starts {
-		if starts[index].KeepsInput {
-			core.runs[starts[index].Run].keepTask(core.output.Tasks[index])
+		if start := &starts[index]; start.KeptInput != nil && !start.IsReplay {
+			core.output.Tasks[index].keepInput()
 		}
 	}
-}
-
-func (run *activeRun) keepTask(task Task) {
-	if run.load.keptTasks == nil {
-		run.load.keptTasks = map[world.AgentStep]Task{}
-	}
-	task.Neighbors = slices.Clone(task.Neighbors)
-	run.load.keptTasks[task.AgentStep] = task
-}
-
-func (core *Core) buildReplay(run *activeRun, start *dispatch.Start) Task {
-	task := run.load.keptTasks[start.AgentStep]
-	task.Start, task.Session, task.Description = *start, core.workerSessions[start.Worker].id, run.description
-	task.Generation, task.Neighbors = run.load.generation.GetId(), slices.Clone(task.Neighbors)
-	return task
 }
 
 func (core *Core) buildTask(task *Task, run *activeRun, start *dispatch.Start) {

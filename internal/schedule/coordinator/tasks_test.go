@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/world"
 )
 
 func TestAReplayHasTheInputOfItsOriginalTask(t *testing.T) {
@@ -32,6 +33,13 @@ func TestAReplayHasTheInputOfItsOriginalTask(t *testing.T) {
 		f.sent.Tasks = slices.DeleteFunc(f.sent.Tasks, func(task Task) bool { return task.Recheck })
 	}
 	require.True(t, latest.Predicted)
+	// The worker reads each value by its step.
+	omitBytes := func(state *world.State) { state.Public = &world.Value{Step: state.Public.Step} }
+	omitBytes(&original.State)
+	original.Private = world.Value{Step: original.Private.Step}
+	for index := range expectedNeighbors {
+		omitBytes(&expectedNeighbors[index].State)
+	}
 	require.Equal(t,
 		[]any{original.AgentStep, original.Generation, original.State, original.Private, expectedNeighbors},
 		[]any{latest.AgentStep, latest.Generation, latest.State, latest.Private, latest.Neighbors})

@@ -35,11 +35,13 @@ func (dispatcher *Dispatcher) admitCall(now time.Duration, call *call) {
 	call.snapshot = endpoint.ObserveStart(now, admission.Start{
 		RunningCount: endpoint.RunningCount, IsAdopted: !call.isStartTimeKnown,
 	})
-	if !call.isStartTimeKnown {
+	route, ok := call.run.routes.FindRoute(endpoint)
+	if !call.isStartTimeKnown || !ok {
 		return
 	}
+	call.run.observeCall(now, call, route)
 	dispatcher.scheduleDecision(now, endpoint.GetLimits().NextStartTime)
-	if isolation := call.run.routes.FindIsolation(endpoint); isolation != nil && !call.isWaiting {
+	if isolation := route.GetIsolation(); isolation != nil && !call.isWaiting {
 		snapshot := isolation.ObserveStart(now, admission.Start{RunningCount: isolation.RunningCount})
 		call.isolated = &isolatedStart{isolation, snapshot}
 		dispatcher.scheduleDecision(now, isolation.GetLimits().NextStartTime)
@@ -57,9 +59,21 @@ func (run *Run) hasTimedOut(now time.Duration, call *call, outcome pb.Outcome) b
 	return outcome == pb.Outcome_OUTCOME_FAILED && now-call.startTime >= run.timeout-run.timeout/16
 }
 
+// getEndpointRetryAfter returns the Retry-After of a rejection, if it may concern other steps.
+func getEndpointRetryAfter(report *pb.CallReport) time.Duration {
+	if report.GetOutcome() != pb.Outcome_OUTCOME_REJECTED || report.GetHttpStatus() == statusConflict {
+		return 0
+	}
+	return report.GetRetryAfter().AsDuration()
+}
+
 // updateEndpoint processes the report of a call whose state does not reflect it yet.
-func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallReport, cause failureCause) {
-	endpoint := call.endpoint
+func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallReport) (cause failureCause) {
+	endpoint, retry := call.endpoint, run.findRetry(call)
+	route, hasRoute := run.routes.FindRoute(endpoint)
+	if hasRoute {
+		cause = run.updateBreakers(now, call, route, report)
+	}
 	end := admission.End{
 		Snapshot: call.snapshot, StartTime: call.startTime, IsStartTimeKnown: call.isStartTimeKnown,
 		RunningCount: endpoint.RunningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
@@ -71,19 +85,22 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	if end.HasPrefixCache {
 		end.WasEvicted = run.ready.WasEvicted(call.measurement, report)
 	}
-	if cause.isStep || cause.isRun { // It is no evidence about the endpoint.
+	isStep := cause.isStep && retry.FailureCount+1 >= routing.FailureThreshold &&
+		(route.GetBreaker().FailureCount == 0 || retry.awaitsWitness(call.startTime))
+	if (isStep || cause.isRun) && !isPermanent(report) { // It says nothing about the endpoint.
 		end.IsStepFailure = !cause.isRun && (end.Outcome == pb.Outcome_OUTCOME_REJECTED || report.GetHttpStatus() != 0)
 		end.Outcome = pb.Outcome_OUTCOME_CANCELED
 	}
 	end.HasTimedOut = run.hasTimedOut(now, call, end.Outcome)
 	isRejected := end.Outcome == pb.Outcome_OUTCOME_REJECTED
-	if isRejected && report.GetHttpStatus() != statusConflict {
-		end.StepRetryAfter = report.GetRetryAfter().AsDuration()
+	if isRejected {
+		end.StepRetryAfter = getEndpointRetryAfter(report)
 	}
-	end.IsRetry = run.agents[call.Agent].retry != nil
-	run.updateIsolation(now, call, end)
+	if isolated := call.isolated; isolated != nil && hasRoute {
+		run.updateIsolation(now, isolated, end, route.GetBreaker().FailureCount)
+	}
 	isFastFailure := isRejected || end.Outcome == pb.Outcome_OUTCOME_FAILED && !end.HasTimedOut || end.IsStepFailure
-	if isFastFailure && run.routes.FindIsolation(endpoint) != nil {
+	if isFastFailure && hasRoute && route.GetIsolation() != nil {
 		end.Outcome, end.IsStepFailure, end.StepRetryAfter = pb.Outcome_OUTCOME_CANCELED, false, 0
 	}
 
@@ -98,27 +115,25 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	if startTime := endpoint.GetLimits().NextStartTime; startTime != previousStartTime {
 		run.dispatcher.scheduleDecision(now, startTime)
 	}
-	run.dispatcher.scheduleDecision(now, run.routes.ApplyRetryAfter(now, endpoint, &end))
 	if needsHealthCheck {
 		run.dispatcher.nextHealthCheckTime = now
 	}
+	return cause
 }
 
-func (run *Run) updateIsolation(now time.Duration, call *call, end admission.End) {
-	if isolated := call.isolated; isolated != nil {
-		end.Snapshot, end.RunningCount = isolated.snapshot, isolated.RunningCount
-		end.RetryAfter = routing.GetSharedRetryAfter(end.StepRetryAfter, run.rejections.countsByEndpoint[call.endpoint])
-		isolated.ObserveEnd(now, end)
-		run.dispatcher.scheduleDecision(now, isolated.GetLimits().NextStartTime)
-	}
+func (run *Run) updateIsolation(now time.Duration, isolated *isolatedStart, end admission.End, failureCount int) {
+	end.Snapshot, end.RunningCount = isolated.snapshot, isolated.RunningCount
+	end.RetryAfter = routing.GetSharedRetryAfter(end.StepRetryAfter, failureCount)
+	isolated.ObserveEnd(now, end)
+	run.dispatcher.scheduleDecision(now, isolated.GetLimits().NextStartTime)
 }
 
 // cancelRetryAfter lets an operator who has raised a quota override a long Retry-After.
 func (run *Run) cancelRetryAfter() {
-	run.rejections = runRejections{}
+	run.routes.CloseBreakers()
 	for _, route := range run.routes.List() {
 		route.UpdateController(admission.Controller.CancelRetryAfter)
-		if isolation := run.routes.FindIsolation(route.Endpoint); isolation != nil {
+		if isolation := route.GetIsolation(); isolation != nil {
 			isolation.CancelRetryAfter()
 		}
 	}

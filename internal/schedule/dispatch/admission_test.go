@@ -31,7 +31,8 @@ type service struct {
 	open          map[CallID]Start
 	maxOpenCount  int
 	// counts is by outcome, and covers the latest serveCalls.
-	counts map[pb.Outcome]int
+	counts  map[pb.Outcome]int
+	skipped []world.AgentStep
 }
 
 // newService has one run with an agent for each slot, and endpoints about which nothing is known.
@@ -57,7 +58,11 @@ func (service *service) serveCalls(duration time.Duration) int {
 	for endTime := service.now + duration; service.now < endTime; service.responses.fireExpired(service.now) {
 		for _, start := range service.takeStarts(0) {
 			service.open[start.Call] = start
-			service.scheduleReport(start.Call)(service.respond(start))
+			if start.SkipError != "" {
+				service.scheduleReport(start.Call)(time.Millisecond, &pb.CallReport{Unbilled: true})
+			} else {
+				service.scheduleReport(start.Call)(service.respond(start))
+			}
 		}
 		for _, canceled := range service.Cancels {
 			service.scheduleReport(canceled.Call)(0, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_CANCELED})
@@ -88,6 +93,11 @@ func (service *service) scheduleReport(id CallID) func(time.Duration, *pb.CallRe
 			service.sendReport(start, report)
 			if run := service.findRun(start.Run); report.Outcome == pb.Outcome_OUTCOME_SUCCEEDED && !start.IsReplay {
 				run.Advance(start.Agent, run.GetState(start.Agent))
+				if start.SkipError != "" {
+					service.skipped = append(service.skipped, start.AgentStep)
+					added := &pb.Progress{SavedSteps: 1, SkippedSteps: 1}
+					run.SetProgress(pb.SumProgress([]*pb.Progress{run.ledger.GetProgress(), added}))
+				}
 			}
 		})
 	}

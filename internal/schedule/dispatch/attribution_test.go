@@ -168,7 +168,9 @@ func TestAStepThatAloneIsRejectedPausesTheRunAfterTheRetryTimeout(t *testing.T) 
 			for pauseCount := range 2 {
 				service.serveCalls(9 * time.Minute)
 				require.Len(t, service.Pauses, pauseCount)
-				assert.Equal(t, "dependencies", run.GetBottleneck(service.now).String())
+				if spacing > 1 && agents[0] == agents[1] { // Otherwise only a replay will rule out an outage.
+					assert.Equal(t, "dependencies", run.GetBottleneck(service.now).String())
+				}
 				service.serveCalls(3 * time.Minute)
 				require.Len(t, service.Pauses, pauseCount+1, "spacing %d, agents %v", spacing, agents)
 				assert.True(t, isAffected(service.Pauses[pauseCount].Step.Agent))

@@ -62,7 +62,9 @@ func (meter *bottleneckMeter) observeReport(slotTime time.Duration, report *pb.C
 
 func (meter *bottleneckMeter) isMostlyOverhead() bool { return meter.modelTime < meter.slotTime/2 }
 
-func servesNewSteps(route routing.Route) bool { return route.FirstAttempts.HaveSucceededSince(0) }
+func servesNewSteps(route routing.Route) bool { return route.GetBreaker().FailureCount == 0 }
+
+func hasClosedBreaker(route routing.Route) bool { return !route.GetBreaker().IsOpen }
 
 // findBottleneck follows the start of every call that can start.
 func (run *Run) findBottleneck(now time.Duration) Bottleneck {
@@ -73,7 +75,7 @@ func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 		run.ready.Len()+counts.running+len(run.retries.delayedAgents) == 0 &&
 			run.reuse.covers(run.board.GetLowestClock()+1):
 		return BottleneckOutstep
-	case run.rejections.isCausedByRun,
+	case !slices.ContainsFunc(run.routes.List(), hasClosedBreaker) && len(run.routes.List()) > 0,
 		run.ready.Len() == 0 && len(run.retries.delayedAgents) > counts.running &&
 			(run.retries.retryAfterTimers.Len() > 0 || !slices.ContainsFunc(run.routes.List(), servesNewSteps)):
 		return BottleneckBackend
@@ -97,7 +99,7 @@ func (run *Run) GetBottleneck(now time.Duration) Bottleneck {
 	meter.setBottleneck(now+1, meter.latest)
 	bottleneck := Bottleneck(slices.Index(meter.durations[:], slices.Max(meter.durations[:])))
 	isUnsaturated := func(route routing.Route) bool {
-		return !route.IsSaturated() && !route.IsFailing()
+		return !route.IsSaturated() && hasClosedBreaker(route)
 	}
 	// More slots help only if they would be spent on calls that the endpoints can serve.
 	switch isBusy := bottleneck == BottleneckSlots || bottleneck == BottleneckBackend; {

@@ -113,7 +113,7 @@ func TestAMisconfiguredWorkerIsNamedAndPausesNoRun(t *testing.T) {
 					service.serveCalls(healthyDuration)
 					isBroken = true
 					service.serveCalls(5 * time.Minute)
-					if service.counts[pb.Outcome_OUTCOME_INVALID] > maxInvalidCount {
+					if service.counts[pb.Outcome_OUTCOME_INVALID] > minOwnFailureCount {
 						assert.Contains(t, run.GetStatistics().LastError, "worker")
 					}
 					assert.Greater(t, service.serveCalls(5*time.Minute), 15*int(min(shape.agentCount, 32)))
@@ -152,26 +152,41 @@ func TestAWorkerThatHasFailedBeforeReplacesOneThatIsRefused(t *testing.T) {
 	}
 }
 
-func TestRefusalsOnEveryPathStillPauseTheRunSoon(t *testing.T) {
+func TestPermanentErrorsOnEveryPathSoonPauseARunThatWasNeverServed(t *testing.T) {
 	for name, respond := range refusalsByName {
 		for _, shape := range townShapes {
 			for _, workerCount := range []int{2, 100} {
-				for _, isOneStep := range []bool{false, true} {
-					t.Run(fmt.Sprint(name, shape, workerCount, isOneStep), func(t *testing.T) {
-						service := newServiceWithoutRuns(t, workerCount, 8)
-						service.addColdRun(shape.agentCount, shape.spacing, buildModelAt("a", "b"))
-						service.serveCalls(5 * time.Second)
-						service.injectFault(respond, func(start Start) bool { return !isOneStep || start.Agent == 0 })
-						service.serveCalls(30 * time.Second)
-						require.Len(t, service.Pauses, 1)
-					})
-				}
+				t.Run(fmt.Sprint(name, shape, workerCount), func(t *testing.T) {
+					service := newServiceWithoutRuns(t, workerCount, 8)
+					service.addColdRun(shape.agentCount, shape.spacing, buildModelAt("a", "b"))
+					service.respond = respond
+					service.serveCalls(30 * time.Second)
+					require.Len(t, service.Pauses, 1)
+				})
 			}
 		}
 	}
 }
 
-func TestInvalidRepliesFromEveryWorkerCostFiveAttemptsAtAStep(t *testing.T) {
+func TestPermanentErrorsOfOneStepSoonPauseTheRun(t *testing.T) {
+	for name, respond := range refusalsByName {
+		for _, shape := range townShapes {
+			for _, workerCount := range []int{2, 100} {
+				t.Run(fmt.Sprint(name, shape, workerCount), func(t *testing.T) {
+					service := newServiceWithoutRuns(t, workerCount, 8)
+					service.addColdRun(shape.agentCount, shape.spacing, buildModelAt("a", "b"))
+					service.serveCalls(5 * time.Second)
+					service.injectFault(respond, func(start Start) bool { return start.Agent == 0 && start.Step > 1 })
+					service.serveCalls(30 * time.Second)
+					require.Len(t, service.Pauses, 1)
+					require.Contains(t, service.Pauses[0].Cause, "model.max_skipped_steps")
+				})
+			}
+		}
+	}
+}
+
+func TestInvalidRepliesToManyStepsCostFewAttemptsAtEach(t *testing.T) {
 	for _, workerCount := range []int{2, 4, 20} {
 		for _, faultyInterval := range []int{1, 2} {
 			service := newServiceWithoutRuns(t, workerCount, int32(400/workerCount))
@@ -185,10 +200,11 @@ func TestInvalidRepliesFromEveryWorkerCostFiveAttemptsAtAStep(t *testing.T) {
 				}
 				return latency, report
 			}
-			service.serveCalls(time.Minute)
-			require.Len(t, service.Pauses, 1)
-			assert.Equal(t, maxInvalidCount, slices.Max(attemptCounts),
-				"workerCount=%d, faultyInterval=%d", workerCount, faultyInterval)
+			service.serveCalls(10 * time.Minute)
+			// A failure of all steps is an outage. Otherwise 23 own failures are enough for a pause.
+			name := fmt.Sprintf("workerCount=%d, faultyInterval=%d", workerCount, faultyInterval)
+			assert.Len(t, service.Pauses, faultyInterval-1, name)
+			assert.LessOrEqual(t, slices.Max(attemptCounts), []int{1: minOwnFailureCount, 2: 45}[faultyInterval], name)
 		}
 	}
 }

@@ -66,10 +66,12 @@ type call struct {
 	run *Run
 	world.AgentStep
 	worker *worker
-	// endpoint is nil for an announced call whose URL is unknown.
+	// endpoint is nil for an announced call whose URL is unknown, and for a skip.
 	endpoint  *routing.Endpoint
 	startTime time.Duration
 	snapshot  admission.Snapshot
+	// routeIndex is the result of routing.Route.ObserveCall, or 0.
+	routeIndex int64
 	// isolated is nil unless the call has started under an isolation of its run.
 	isolated *isolatedStart
 	// isStartTimeKnown is set if startTime is when the call was sent to its endpoint.
@@ -81,6 +83,8 @@ type call struct {
 	kind  callKind
 	// isAdopted is set if an earlier session of the worker started the call.
 	isAdopted bool
+	// hasWitness is set if a failure of the call is its step's own.
+	hasWitness bool
 	// precedesRestart is set by restartChains.
 	precedesRestart bool
 	// adoptionCount sessions have announced the call's result while its step was released, the first at adoptionTime.
@@ -112,6 +116,10 @@ func (run *Run) startCall(
 		id: dispatcher.lastCallID, run: run, AgentStep: step, startTime: now, kind: kind,
 		worker: worker, endpoint: target.Endpoint,
 	}
+	retry := run.findRetry(started)
+	if retry != nil && retry.skipError != "" {
+		started.endpoint = nil
+	}
 	if worker.BusySlotCount >= worker.SlotCount {
 		worker.waiting, started.isWaiting = routing.AppendToQueue(worker.waiting, started), true
 	} else {
@@ -129,12 +137,15 @@ func (run *Run) startCall(
 	run.recordStart(now, started)
 
 	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step, URLIndex: target.URLIndex}
-	start.KeepsInput = run.keepsInput(started)
-	if retry := run.agents[step.Agent].retry; retry != nil {
+	start.KeptInput = run.addCandidate(started)
+	if retry != nil {
+		started.hasWitness, start.SkipError = run.hasWitness(retry, started.getPathKey()), retry.skipError
 		if kind == kindOrdinary && retry.chain.endpoint != target.Endpoint {
 			retry.restartChain()
 		}
 		start.KeyVariant, start.PreviousError = retry.keyVariant, retry.previousError
+	} else if kind == kindOrdinary {
+		run.retries.firstAttemptTime = now
 	}
 	start.KeyVariant += run.inheritedVariants[step]
 	dispatcher.pending.Starts = append(dispatcher.pending.Starts, start)
@@ -252,8 +263,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	}
 	var cause failureCause
 	if call.endpoint != nil && !call.isWaiting {
-		cause = call.run.attributeOutcome(now, call, report)
-		call.run.updateEndpoint(now, call, report, cause)
+		cause = call.run.updateEndpoint(now, call, report)
 	}
 	if report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
 		call.worker.ResponseGap = routing.ResponseGap{StartTime: now}

@@ -43,7 +43,7 @@ func (run *Run) BuildCallMetrics() *pb.CallMetrics {
 		metrics.ConcurrencyLimit += math.Ceil(route.GetLimits().MaxRunningCount)
 		metrics.RateLimit += route.GetLimits().CallsPerSecond
 		// A run's last endpoints are never routing.ConditionDown, even if they fail.
-		if route.GetCondition() == routing.ConditionDown || route.IsFailing() {
+		if route.GetCondition() == routing.ConditionDown || route.GetBreaker().IsOpen {
 			metrics.FailingEndpointCount++
 		}
 	}

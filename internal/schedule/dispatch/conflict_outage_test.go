@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestAnOutageWithStatus409AfterBriefRejectionsOfOneStepCausesNoPause(t *testing.T) {
@@ -27,5 +26,5 @@ func TestAnOutageWithStatus409AfterBriefRejectionsOfOneStepCausesNoPause(t *test
 		return len(service.Pauses)
 	}
 	require.Zero(t, countPauses(http.StatusServiceUnavailable))
-	require.Zero(knownbug.ExpectFailure(t), countPauses(http.StatusConflict))
+	require.Zero(t, countPauses(http.StatusConflict))
 }

@@ -1,10 +1,10 @@
 package dispatch
 
 import (
-	"maps"
 	"slices"
 	"time"
 
+	"outstep/internal/pb"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
@@ -12,80 +12,115 @@ import (
 // delayStep keeps the agent's next step, which has failed, out of the ready queue until retryTime.
 func (run *Run) delayStep(agent world.AgentIndex, timers *timerHeap, retryTime time.Duration) {
 	retry := run.agents[agent].retry
-	delayNumber := retry.delayNumber + 1
-	run.retries.delayedAgents[agent], retry.retryTime, retry.delayNumber = true, retryTime, delayNumber
-	timers.schedule(retryTime, func() { run.endDelay(agent, retry, delayNumber) })
+	run.openStepBreaker(retry, retryTime)
+	delayNumber := retry.delayNumber
+	timers.schedule(retryTime, func() { run.endDelay(retry, delayNumber) })
 }
 
-// endExcludedDelays ends the delay of each step whose latest endpoint the run avoids or no longer has.
-// That endpoint's Retry-After does not apply to the others.
-func (run *Run) endExcludedDelays(now time.Duration) {
-	if !run.retries.hasNewRoutes && !slices.ContainsFunc(run.routes.List(), routing.Route.IsAvoided) {
-		return
-	}
-	isPending := false
-	for _, agent := range slices.Sorted(maps.Keys(run.retries.delayedAgents)) {
-		switch retry := run.agents[agent].retry; {
-		case !run.isRouteExcluded(retry.endpoint):
-		case now < retry.minRetryTime:
-			isPending = true
-		default:
-			run.endDelay(agent, retry, retry.delayNumber)
-		}
-	}
-	run.retries.hasNewRoutes = run.retries.hasNewRoutes && isPending
+func (run *Run) openStepBreaker(retry *retryState, retryTime time.Duration) {
+	run.retries.delayedAgents[retry.step.Agent], retry.IsOpen, retry.RetryTime = true, true, retryTime
+	retry.delayNumber++
 }
 
-func (run *Run) endDelay(agent world.AgentIndex, retry *retryState, delayNumber int) {
-	if run.agents[agent].retry == retry && retry.delayNumber == delayNumber {
-		delete(run.retries.delayedAgents, agent)
-		run.enqueueStep(agent)
-	}
+func (run *Run) isDelayCurrent(retry *retryState, delayNumber int) bool {
+	return run.agents[retry.step.Agent].retry == retry && retry.delayNumber == delayNumber
 }
 
-// yieldToRetryAfter delays a step again, and gives back target, if that endpoint's Retry-After still applies to it.
-func (run *Run) yieldToRetryAfter(now time.Duration, agent world.AgentIndex, target routing.Placement) bool {
-	state := &run.agents[agent]
-	if state.retry == nil || now >= state.retry.retryTimes[target.Endpoint] {
-		return false
+func (run *Run) endDelay(retry *retryState, delayNumber int) {
+	if run.isDelayCurrent(retry, delayNumber) {
+		delete(run.retries.delayedAgents, retry.step.Agent)
+		run.enqueueStep(retry.step.Agent)
 	}
-	backoff := run.dispatcher.drawBackoff(state.retry.failureCount)
-	run.returnStep(agent, target, &run.retries.retryAfterTimers, now+backoff)
-	return true
-}
-
-// returnStep gives back target, and delays the step that was about to start there.
-func (run *Run) returnStep(
-	agent world.AgentIndex, target routing.Placement, timers *timerHeap, retryTime time.Duration,
-) {
-	run.dispatcher.cluster.OfferWorker(target.Worker)
-	run.ready.Remove(&run.agents[agent].Agent)
-	run.delayStep(agent, timers, retryTime)
 }
 
 // placeRetry adjusts the placement of a step that may have failed before. If the step must wait, it is delayed again.
 func (run *Run) placeRetry(
 	now time.Duration, agent world.AgentIndex, target routing.Placement, isPrefetch bool,
 ) (_ routing.Placement, ok bool) {
-	if retry := run.agents[agent].retry; retry != nil && (len(retry.refusals) > 0 || retry.chain.endpoint != nil) {
-		run.dispatcher.cluster.OfferWorker(target.Worker) // Its slot may be the only free one.
-		required, isFixed := run.findRetestTarget(retry)
-		if !isFixed {
-			required.Route, isFixed = run.findChainRoute(retry)
-		}
-		if !isFixed {
-			required.Route = run.selectUntriedRoute(now, retry, target.Route, isPrefetch)
-		}
-		switch {
-		case required.Worker == nil && required.Route == target.Route:
-		case !required.CanStartCall(now, isPrefetch):
-			run.returnStep(agent, target, &run.retries.backoffTimers, now+initialBackoff)
-			return target, false
-		case required.Worker == nil:
-			target = routing.Placement{Route: required.Route, Worker: required.TakeWorker(isPrefetch)}
-		default:
-			target = required
+	retry := run.agents[agent].retry
+	if retry == nil || retry.skipError != "" {
+		return target, true
+	}
+	run.dispatcher.cluster.OfferWorker(target.Worker) // Its slot may be the only free one.
+	route := run.selectRetryRoute(now, retry, target.Route, isPrefetch)
+	isDeferred := run.awaitsRetryAfter(now, retry, route)
+	isBusy := route != target.Route && !route.CanStartCall(now, isPrefetch)
+	if witnessed, _ := run.findWitnessPlacement(retry); route == witnessed.Route && witnessed.Worker != nil &&
+		witnessed.Worker.CanTakeTask(isPrefetch) {
+		target = witnessed
+	} else if route != target.Route && !isBusy {
+		target = routing.Placement{Route: route, Worker: route.PeekWorker(isPrefetch)}
+	}
+	switch {
+	case isDeferred:
+		run.delayStep(agent, &run.retries.retryAfterTimers, now+run.dispatcher.drawBackoff(retry.FailureCount))
+	case isBusy:
+		run.delayStep(agent, &run.retries.backoffTimers, now+initialBackoff)
+	case retry.awaitsWitness(now) && !run.hasWitness(retry, pathKey{WorkerID(target.Worker.ID), target.Endpoint}):
+		run.awaitWitness(now, retry)
+	default:
+		target.SkipWorker(target.Worker)
+		return target, true
+	}
+	run.ready.Remove(&run.agents[agent].Agent)
+	return target, false
+}
+
+// awaitsRetryAfter reports whether a Retry-After keeps the step from route. That of another working route does so if
+// route is throttled too, since the URLs of one provider may share a limit.
+func (run *Run) awaitsRetryAfter(now time.Duration, retry *retryState, route routing.Route) bool {
+	for endpoint, retryTime := range retry.retryTimes {
+		if other, ok := run.routes.FindRoute(endpoint); ok && now < retryTime &&
+			(other == route || other.IsWorking() && route.GetLimits().IsThrottled()) {
+			return true
 		}
 	}
-	return target, !run.yieldToRetryAfter(now, agent, target)
+	return false
+}
+
+// selectRetryRoute prefers the route of the step's replyChain, then a URL that it has not tried, then the route of its
+// witness, and then one whose Retry-After has ended. A URL that fails at once has the fewest calls, so is often next.
+func (run *Run) selectRetryRoute(
+	now time.Duration, retry *retryState, next routing.Route, isPrefetch bool,
+) routing.Route {
+	if route, hasChain := run.findChainRoute(retry); hasChain {
+		return route
+	}
+	candidates := run.listUntriedRoutes(now, retry)
+	if witnessed, hasWitness := run.findWitnessPlacement(retry); slices.Contains(candidates, next) {
+		return next
+	} else if hasWitness {
+		candidates = append(candidates, witnessed.Route)
+	}
+	if run.awaitsRetryAfter(now, retry, next) {
+		candidates = append(candidates, run.routes.List()...)
+	}
+	for _, route := range candidates {
+		if route.IsUsable(now, isPrefetch) && !run.awaitsRetryAfter(now, retry, route) {
+			return route
+		}
+	}
+	return next
+}
+
+// markURLTried reports whether this is the step's first failure at that entry of Model.Urls since its first billed one.
+func (run *Run) markURLTried(retry *retryState, failed *call, report *pb.CallReport) bool {
+	route, ok := run.routes.FindRoute(failed.endpoint)
+	isNew := ok && (len(retry.triedURLIndexes) > 0 || isBilledFailure(report)) &&
+		!slices.Contains(retry.triedURLIndexes, route.URLIndex)
+	if isNew {
+		retry.triedURLIndexes = append(retry.triedURLIndexes, route.URLIndex)
+	}
+	return isNew
+}
+
+// listUntriedRoutes returns the working routes that a step with a billed failure has not tried.
+func (run *Run) listUntriedRoutes(now time.Duration, retry *retryState) (untried []routing.Route) {
+	for _, route := range run.routes.List() {
+		if len(retry.triedURLIndexes) > 0 && !slices.Contains(retry.triedURLIndexes, route.URLIndex) &&
+			route.IsWorking() && now >= retry.retryTimes[route.Endpoint] {
+			untried = append(untried, route)
+		}
+	}
+	return untried
 }

@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/schedule/scoreboard"
@@ -65,8 +66,9 @@ type Start struct {
 	// Recheck marks a Start that starts no call and takes no slot: it sends the true input to an announced call.
 	Recheck   bool
 	Predicted bool
-	// With KeepsInput, the caller keeps the input. With IsReplay, it sends the one that it has kept for the step.
-	KeepsInput, IsReplay bool
+	// With IsReplay, the caller sends KeptInput. Otherwise it writes the step's input there, unless that is nil.
+	IsReplay  bool
+	KeptInput *pb.KeptInput
 	// PredictedNeighbors must not be modified.
 	PredictedNeighbors []world.Neighbor
 }
@@ -219,6 +221,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	hasFreeSlot := dispatcher.cluster.HasFreeSlot()
 	for _, run := range dispatcher.activeRuns {
 		addDeadline(0, run.hasScoreboardWork())
+		addDeadline(run.retries.probeTimers.getEarliest())
 		addDeadline(run.retries.backoffTimers.getEarliest())
 		addDeadline(run.retries.retryAfterTimers.getEarliest())
 		addDeadline(run.ledger.GetSaveDeadline(run.getDemand()))
@@ -236,7 +239,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 
 func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 	dispatcher.truncated = false
-	for range maxStartsPerDecision {
+	for startCount := 0; startCount < maxStartsPerDecision; {
 		run, isPrefetch := dispatcher.selectRun(now, false), false
 		if run == nil {
 			run, isPrefetch = dispatcher.selectRun(now, true), true
@@ -255,10 +258,13 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 		if !ok {
 			continue
 		}
+		startCount++
 		dispatcher.startLimiter.countStart(now)
 		dispatcher.countBurstStart(run)
 		started, _ := run.startCall(now, step, kindOrdinary, target)
-		started.measurement = measurement
+		if started.endpoint != nil {
+			started.measurement = measurement
+		}
 		run.bypass.admittedTime, run.bypass.isActive, run.bypass.startCount = now, false, 0
 	}
 	dispatcher.truncated = true

@@ -22,7 +22,7 @@ func TestAnOutageAfterLongRejectionsOfOneStepCausesNoPause(t *testing.T) {
 	service.serveCalls(3 * time.Minute) // The others have then reached max_skew.
 	service.respond = buildRejection(0)
 	service.serveCalls(15 * time.Minute)
-	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+	require.Empty(t, service.Pauses)
 }
 
 // newServiceWithOutageInCrowd has a crowd of 20 whose model accepted 19 calls of its sixth step.
@@ -42,14 +42,14 @@ func TestAnOutageWithinTheStepOfACrowdCausesNoPauseAfterAFailover(t *testing.T) 
 	service.failOver().SetLastStep(6)
 	service.addWorker(1, 8)
 	service.serveCalls(15 * time.Minute)
-	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+	require.Empty(t, service.Pauses)
 }
 
 func TestAnOutageWithinTheStepOfACrowdCausesNoPauseBehindACachingGateway(t *testing.T) {
 	service := newServiceWithOutageInCrowd(t)
 	service.answerReplaysFromCache()
 	service.serveCalls(15 * time.Minute)
-	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+	require.Empty(t, service.Pauses)
 }
 
 func TestARejectedLastStepPausesTheRunBehindACachingGateway(t *testing.T) {

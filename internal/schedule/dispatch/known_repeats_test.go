@@ -33,12 +33,3 @@ func TestSlowStepsThatShareAnEndpointAreNotRepeated(t *testing.T) {
 	service.serveCalls(time.Minute)
 	require.Zero(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_CANCELED], "canceled healthy calls")
 }
-
-func TestARejectedStepOfACrowdRepeatsNoSuccessfulCall(t *testing.T) {
-	service := newServiceWithoutRuns(t, 4, 8)
-	run := service.addColdRun(20, 1, buildModelAt("a"))
-	service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == 7 && start.Step == 5 })
-	successCount := service.serveCalls(11 * time.Minute)
-	require.Len(t, service.Pauses, 1)
-	require.EqualValues(knownbug.ExpectFailure(t), run.savedStepCount, successCount)
-}

@@ -105,10 +105,6 @@ func TestALastStepThatIsAlwaysRejectedPausesTheRun(t *testing.T) {
 	require.NotEmpty(t, service.Pauses, "pauses after 6 times retry_timeout")
 }
 
-func TestARejectedLastStepRepeatsNoSuccessfulCall(t *testing.T) {
-	require.Zero(knownbug.ExpectFailure(t), newServiceWithRejectedLaggard(t).serveCalls(time.Hour))
-}
-
 func TestASpentQuotaWithALongRetryAfterPausesTheRun(t *testing.T) {
 	service := newServiceWithoutRuns(t, 2, 20)
 	service.addColdRun(12, 1000, buildModelAt("a"))
@@ -186,7 +182,7 @@ func TestARejectedLastStepPausesTheRunAfterAFailover(t *testing.T) {
 	service.failOver().SetLastStep(3)
 	service.addWorker(1, 8)
 	service.serveCalls(time.Hour)
-	require.Len(knownbug.ExpectFailure(t), service.Pauses, 1)
+	require.Len(t, service.Pauses, 1)
 }
 
 func TestARunGetsSlotsFromOneThatWasNeverAnswered(t *testing.T) {
@@ -229,7 +225,7 @@ func TestAWorkerWithoutAKeyBesideAFaultyURLPausesNoRun(t *testing.T) {
 }
 
 func TestAWorkerWithInvalidRepliesBesideAFaultyURLPausesNoRun(t *testing.T) {
-	require.Zero(knownbug.ExpectFailure(t), countPausesWithFaultyWorkerAndURL(t, "not JSON"))
+	require.Zero(t, countPausesWithFaultyWorkerAndURL(t, "not JSON"))
 }
 
 // countLateSuccesses covers the last 30 of 120 s in which 85% of calls are rejected after varying delays.
@@ -269,7 +265,7 @@ func TestInvalidRepliesOfMostWorkersPauseNoRunWithFewAgents(t *testing.T) {
 	service.serveCalls(5 * time.Second)
 	service.injectFault(refusalsByName["not JSON"], func(start Start) bool { return start.Worker <= 8 })
 	service.serveCalls(time.Minute)
-	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+	require.Empty(t, service.Pauses)
 }
 
 func TestAFaultyURLPausesNoRunDuringAnOutageOfTheOther(t *testing.T) {
@@ -286,5 +282,5 @@ func TestAFaultyURLPausesNoRunDuringAnOutageOfTheOther(t *testing.T) {
 		return rejectCall(0)
 	}
 	service.serveCalls(30 * time.Second)
-	require.Empty(knownbug.ExpectFailure(t), service.Pauses)
+	require.Empty(t, service.Pauses)
 }

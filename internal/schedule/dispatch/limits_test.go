@@ -82,7 +82,7 @@ func TestAQuotaErrorOfOneMinuteOrOneURLCausesNoPause(t *testing.T) {
 func TestATruncationProbeIsNoRefusal(t *testing.T) {
 	fixture := newFixture(t, 1)
 	fixture.addIsolatedAgents(1, nil)
-	for range maxInvalidCount {
+	for range minOwnFailureCount {
 		fixture.sendReport(fixture.takeOneStart(time.Minute),
 			&pb.CallReport{Outcome: pb.Outcome_OUTCOME_INVALID, Error: "probe", IsTruncationProbe: true})
 	}

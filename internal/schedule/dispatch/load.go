@@ -46,6 +46,7 @@ func (run *Run) FinishLoad(prepared PreparedLoad) {
 		run.agentCount = int32(run.board.CountLiving())
 		run.ReserveAgents(max(len(run.agents), len(prepared.agents)))
 	}
+	run.discardLostInputs()
 	for _, agent := range run.listAgentsWithCalls() {
 		run.settleCalls(agent)
 	}

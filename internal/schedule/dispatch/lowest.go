@@ -107,7 +107,8 @@ func (run *Run) startLowestSteps(now time.Duration) {
 		}
 		route, _ := run.routes.FindFullRoute(now)
 		target := routing.Placement{Route: route, Worker: route.TakeWorker(false)}
-		if run.yieldToRetryAfter(now, step.Agent, target) {
+		target, ok = run.placeRetry(now, step.Agent, target, false)
+		if !ok {
 			continue
 		}
 		started, _ := run.startCall(now, step, kindOrdinary, target)

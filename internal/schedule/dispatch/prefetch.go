@@ -74,5 +74,7 @@ func (worker *worker) removeWaitingCall(removed *call) {
 func (dispatcher *Dispatcher) endWait(now time.Duration, started *call) {
 	dispatcher.admitCall(now, started)
 	started.startTime, started.isWaiting = now, false
-	started.endpoint.RunningCount++
+	if started.endpoint != nil {
+		started.endpoint.RunningCount++
+	}
 }

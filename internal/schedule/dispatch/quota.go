@@ -15,24 +15,26 @@ type quotaDelay struct {
 	pause    Pause
 }
 
-// countQuotaError takes a rejection with MayBeQuotaExhausted, and the pause that describes it.
+// countQuotaError takes a rejection, and the pause that describes it.
 func (run *Run) countQuotaError(now time.Duration, failed *call, report *pb.CallReport, pause Pause) {
 	series, delay := &run.retries.quotaErrors, &run.retries.quotaDelay
-	if series.count == 0 {
+	if !report.GetMayBeQuotaExhausted() {
+		return
+	} else if series.FailureCount == 0 {
 		clear(delay.endTimes)
 	}
-	series.addFailure(now)
-	pause.Cause = "the quota seems exhausted: " + series.formatSummary(now, "were rejected") +
+	series.AddFailure(now)
+	pause.Cause = "the quota seems exhausted: " + formatSeries(now, series, "were rejected") +
 		", the last with: " + pause.Cause
 	// During a Retry-After, the endpoint gets too few calls for maxFailureCount.
-	hasLasted := series.count >= routing.FailureThreshold && now-series.firstTime >= maxRateLimitDuration
+	hasLasted := series.HasLasted(now, routing.FailureThreshold, maxRateLimitDuration)
 	if hasLasted && run.callCounts.running == 0 {
 		run.requestPause(pause)
 	}
 	retryAfter := report.GetRetryAfter().AsDuration()
 	if route, ok := run.routes.FindRoute(failed.endpoint); ok && retryAfter > maxRateLimitDuration {
 		if len(delay.endTimes) == 0 {
-			run.dispatcher.scheduleDecision(now, series.firstTime+maxRateLimitDuration)
+			run.dispatcher.scheduleDecision(now, series.FirstTime+maxRateLimitDuration)
 		}
 		delay.endTimes[route.URLIndex], delay.pause = now+retryAfter, pause
 	}
@@ -41,8 +43,7 @@ func (run *Run) countQuotaError(now time.Duration, failed *call, report *pb.Call
 // enforceQuotaDelay pauses a run that has had no success for maxRateLimitDuration, if every URL has a quotaDelay.
 func (run *Run) enforceQuotaDelay(now time.Duration) {
 	series, delay := &run.retries.quotaErrors, &run.retries.quotaDelay
-	if series.count == 0 || len(delay.endTimes) == 0 || now-series.firstTime < maxRateLimitDuration ||
-		run.callCounts.running > 0 {
+	if !series.HasLasted(now, 1, maxRateLimitDuration) || len(delay.endTimes) == 0 || run.callCounts.running > 0 {
 		return
 	}
 	for _, route := range run.routes.List() {

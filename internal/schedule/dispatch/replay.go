@@ -10,164 +10,126 @@ import (
 	"outstep/internal/world"
 )
 
-// Once all other agents wait for a rejected step, an outage of the service and a fault of that step look alike. The
-// first must be waited out, and the second must pause the run. The first of these rules that applies decides:
-//
-//  1. New steps have succeeded between the step's rejections for longer than a rate limit lasts, and none has failed
-//     since. It is at fault.
-//  2. A step that has succeeded is sent again with its true input, and its result is discarded. In an outage
-//     this replay is rejected, and not billed.
-//  3. No input is kept, as after a failover, or a cache answers the replay. The step is at fault if it is the suspect,
-//     or if rule 1 lacks only the duration. The latter also applies if the service refuses replays.
-const (
-	// A nearly spent quota admits single calls, so rule 2 needs this many consecutive successful replays.
-	requiredReplayCount = 2
-	// A replay is answered by a cache if it is this many times as fast as both its original and the mean call.
-	minCacheSpeedup = 8
-)
+// Once all other agents wait for a failing step, no ordinary call can be its witness. So a step that has succeeded is
+// sent again, with its true input and a new key, and its result is discarded.
 
-// keptStep is zero, or has succeeded in originalLatency.
-type keptStep struct {
-	step            world.AgentStep
-	originalLatency time.Duration
-}
+// A gateway's cache answers replays even in an outage. So a replay is no witness if it is minCacheSpeedup
+// times as fast as both its original and the mean call. Below minCachedLatency, noise causes that too.
+const minCacheSpeedup, minCachedLatency = 8, 100 * time.Millisecond
 
-// stepReplay is the state of that test for one run.
+// The ledger has a kept input with more numbers than maxSmallStateCount only while a step fails,
+// and none with more than maxSavedStateCount.
+const maxSmallStateCount, maxSavedStateCount = 1 << 10, 1 << 17
+
+// stepReplay is the state of one run's replays.
 type stepReplay struct {
-	// candidates were started with Start.KeepsInput. The first that succeed for two agents take turns after a
-	// failed replay, since the service may reject every step of one agent.
-	candidates []world.AgentStep
-	keptStep
-	alternative keptStep
-	// suspect, unless zero, was rejected while calls that began no earlier succeeded. The ledger has it too.
-	suspect world.AgentStep
-	// firstAttemptCount counts until alternative is set.
+	// candidates are the inputs of Start.KeptInput. The first that succeed for two agents become inputs. These take
+	// turns after a failed replay, since the service may reject every step of one agent.
+	candidates, inputs []*pb.KeptInput
+	// firstAttemptCount counts until there are two inputs.
 	firstAttemptCount uint
-	isDue             bool
-	// call is the latest replay, or nil.
-	call *call
-	// These four are reset by any other success of the run. No replay starts before nextTime.
-	successCount int
-	isCached     bool
-	nextTime     time.Duration
-	// isRefused is set if the service has answered a replay with an error that concerns its body.
-	isRefused bool
+	// endpoint, unless nil, needs a replay. acceptsCache is the retryState.hasReply of the step that waits for it.
+	endpoint     *routing.Endpoint
+	acceptsCache bool
+	// call is the latest replay, or nil. No other starts before it has ended, or before nextTime.
+	call     *call
+	nextTime time.Duration
+	// cachedDelay grows while a cache answers the replays.
+	cachedDelay time.Duration
 }
 
-// keepsInput selects candidates at growing intervals, since the steps that fail are often adjacent.
-func (run *Run) keepsInput(started *call) bool {
+func getKeptStep(input *pb.KeptInput) world.AgentStep {
+	return world.AgentStep{Agent: world.AgentIndex(input.GetAgent()), Step: world.Step(input.GetStep())}
+}
+
+// addCandidate returns a Start.KeptInput at growing intervals, since the steps that fail are often adjacent.
+func (run *Run) addCandidate(started *call) *pb.KeptInput {
 	replay := &run.replay
-	if replay.alternative.step.Step != 0 || started.kind != kindOrdinary || run.agents[started.Agent].retry != nil {
-		return false
+	if len(replay.inputs) == 2 || started.kind != kindOrdinary || run.agents[started.Agent].retry != nil {
+		return nil
 	}
-	replay.firstAttemptCount++
-	isCandidate := bits.OnesCount(replay.firstAttemptCount) == 1
-	if isCandidate {
-		replay.candidates = append(replay.candidates, started.AgentStep)
+	if replay.firstAttemptCount++; bits.OnesCount(replay.firstAttemptCount) != 1 {
+		return nil
 	}
-	return isCandidate
+	replay.candidates = append(replay.candidates, &pb.KeptInput{Agent: int32(started.Agent), Step: int32(started.Step)})
+	return replay.candidates[len(replay.candidates)-1]
 }
 
-func (replay *stepReplay) observeSuccess(step world.AgentStep, latency time.Duration) {
-	switch {
-	case !slices.Contains(replay.candidates, step):
-	case replay.step.Step == 0:
-		replay.keptStep = keptStep{step, latency}
-	case replay.step.Agent != step.Agent:
-		replay.alternative, replay.candidates = keptStep{step, latency}, nil
+// keepInput takes a step that has succeeded.
+func (run *Run) keepInput(step world.AgentStep, latency time.Duration) {
+	replay := &run.replay
+	index := slices.IndexFunc(replay.candidates, func(input *pb.KeptInput) bool { return getKeptStep(input) == step })
+	if index < 0 || len(replay.inputs) == 1 && getKeptStep(replay.inputs[0]).Agent == step.Agent {
+		return
 	}
-	replay.resetResults()
-}
-
-func (replay *stepReplay) resetResults() {
-	replay.isDue, replay.isCached, replay.successCount, replay.nextTime = false, false, 0, 0
-	replay.isRefused = false
-}
-
-// collectEvidence follows each rejection of a step.
-func (run *Run) collectEvidence(now time.Duration, retry *retryState, isCausedByStep bool) {
-	if run.retries.newestSuccessStartTime >= retry.overtakenTime {
-		retry.overtakenCount, retry.overtakenTime = retry.overtakenCount+1, now
-	}
-	hasLaterSuccess := retry.overtakenCount > 0 || run.retries.lastSuccessTime > retry.overtakenTime
-	isRefuted := run.replay.nextTime > 0
-	if isCausedByStep && hasLaterSuccess && !isRefuted && run.callCounts.running+run.ready.Len() == 0 {
-		run.saveSuspect(retry.step)
-	}
-}
-
-// saveSuspect keeps an earlier suspect that is still unsaved.
-func (run *Run) saveSuspect(step world.AgentStep) {
-	if run.exportSuspect() == nil {
-		run.replay.suspect = step
+	replay.candidates[index].LatencyMicroseconds = latency.Microseconds()
+	if replay.inputs = append(replay.inputs, replay.candidates[index]); len(replay.inputs) == 2 {
+		replay.candidates = nil
+	} else {
 		run.ledger.RequireSave()
 	}
 }
 
-func (replay *stepReplay) importSuspect(saved *pb.RejectedStep) {
-	replay.suspect = world.AgentStep{Agent: world.AgentIndex(saved.GetAgent()), Step: world.Step(saved.GetStep())}
-}
-
-func (run *Run) exportSuspect() *pb.RejectedStep {
-	suspect := run.replay.suspect
-	if suspect.Step == 0 || run.board != nil && suspect.Step != run.getNextStep(suspect.Agent) {
-		return nil
+func (run *Run) exportKeptInput() *pb.KeptInput {
+	for _, input := range run.replay.inputs {
+		size := len(input.GetStates())
+		if size <= maxSmallStateCount || size <= maxSavedStateCount && len(run.retries.states) > 0 {
+			return input
+		}
 	}
-	return &pb.RejectedStep{Agent: int32(suspect.Agent), Step: int32(suspect.Step)}
+	return nil
 }
 
-// confirmStepFault reports whether a step's rejections are no outage. If that is unknown, it may request a replay.
-func (run *Run) confirmStepFault(now time.Duration, retry *retryState, isCausedByStep bool) bool {
-	isOvertaken := isCausedByStep && retry.overtakenCount >= routing.FailureThreshold
-	switch replay := &run.replay; {
-	case isOvertaken && (retry.overtakenTime-retry.firstStartTime >= maxRateLimitDuration || replay.isRefused):
-		return true
-	case !isCausedByStep && 2*len(run.retries.states) > int(run.agentCount): // Most steps are rejected.
-		return false
-	case replay.successCount >= requiredReplayCount:
-		run.saveSuspect(retry.step)
-		return true
-	case replay.step.Step == 0 || replay.isCached:
-		return isOvertaken || retry.step == replay.suspect
-	default:
-		replay.isDue = now >= replay.nextTime && (replay.call == nil || replay.call.state == callEnded)
-		return false
+// discardLostInputs follows a load. A rewind or a rollback may have deleted the values that an inherited input names.
+func (run *Run) discardLostInputs() {
+	run.replay.inputs = slices.DeleteFunc(run.replay.inputs, func(input *pb.KeptInput) bool {
+		step := getKeptStep(input)
+		return int(step.Agent) >= len(run.agents) || step.Step > run.board.GetHighestClock()
+	})
+}
+
+// requestReplay does nothing while no replay is possible.
+func (run *Run) requestReplay(now time.Duration, retry *retryState) {
+	if replay := &run.replay; len(replay.inputs) > 0 && now >= replay.nextTime &&
+		(replay.call == nil || replay.call.state == callEnded) {
+		replay.endpoint, replay.acceptsCache = retry.own.endpoint, retry.hasReply
 	}
 }
 
 // startReplay starts a call that is canceled from the outset, and that its worker treats as an unconfirmed prediction.
 func (run *Run) startReplay(now time.Duration) {
-	if !run.replay.isDue || !run.hasCapacity() || now < run.limiter.GetNextStartTime() ||
-		!run.routes.HasOpenRoute(now, false) {
+	if run.replay.endpoint == nil {
 		return
 	}
-	route := run.routes.TakeOpenRoute(now, false)
-	target := routing.Placement{Route: route, Worker: route.TakeWorker(false)}
-	started, start := run.startCall(now, run.replay.step, kindReplay, target)
-	// A gateway could answer the step's own idempotency key from its cache.
-	start.IsReplay, start.Predicted, start.KeyVariant, start.PreviousError = true, true, uint64(started.id), ""
-	run.replay.isDue, run.replay.call = false, started
+	route, ok := run.routes.FindRoute(run.replay.endpoint)
+	if !ok || len(run.retries.states) == 0 {
+		run.replay.endpoint = nil
+	} else if run.hasCapacity() && now >= run.limiter.GetNextStartTime() && route.CanStartCall(now, false) {
+		target := routing.Placement{Route: route, Worker: route.TakeWorker(false)}
+		started, start := run.startCall(now, getKeptStep(run.replay.inputs[0]), kindReplay, target)
+		start.KeptInput = run.replay.inputs[0]
+		// A gateway could answer the step's own idempotency key from its cache.
+		start.IsReplay, start.Predicted, start.KeyVariant = true, true, uint64(started.id)
+		run.replay.endpoint, run.replay.call = nil, started
+	}
 }
 
-// finishReplay takes the place of attributeOutcome.
-func (run *Run) finishReplay(now time.Duration, ended *call, report *pb.CallReport) {
-	switch report.GetOutcome() {
-	case pb.Outcome_OUTCOME_CANCELED:
-	case pb.Outcome_OUTCOME_SUCCEEDED:
-		expectedLatency := min(run.replay.originalLatency, time.Duration(ended.endpoint.GetMeanLatency()))
-		run.replay.isCached = minCacheSpeedup*(now-ended.startTime) < expectedLatency
-		if !run.replay.isCached {
-			run.replay.successCount++
-		}
-		run.dispatcher.pending.Cancels = append(run.dispatcher.pending.Cancels, ended.getAssignment())
-	default:
-		run.replay.successCount, run.replay.nextTime = 0, now+run.getRejectionTimeout()
-		run.replay.suspect = world.AgentStep{}
-		run.replay.isRefused = report.GetOutcome() == pb.Outcome_OUTCOME_INVALID ||
-			report.GetHttpStatus() == statusConflict || report.GetHttpStatus() == minServerErrorStatus
-		if run.replay.alternative.step.Step != 0 {
-			run.replay.keptStep, run.replay.alternative = run.replay.alternative, run.replay.keptStep
-		}
-		run.ledger.RequireSave()
+// finishReplay returns the outcome that the breakers should see.
+func (run *Run) finishReplay(now time.Duration, ended *call, outcome pb.Outcome) pb.Outcome {
+	replay := &run.replay
+	if outcome != pb.Outcome_OUTCOME_SUCCEEDED {
+		replay.nextTime = now + maxBackoff/2
+		slices.Reverse(replay.inputs)
+		return outcome
 	}
+	run.dispatcher.pending.Cancels = append(run.dispatcher.pending.Cancels, ended.getAssignment())
+	latency := min(time.Duration(replay.inputs[0].GetLatencyMicroseconds())*time.Microsecond,
+		time.Duration(ended.endpoint.GetMeanLatency()))
+	if !replay.acceptsCache && latency > max(minCachedLatency, minCacheSpeedup*(now-ended.startTime)) {
+		replay.cachedDelay = min(2*replay.cachedDelay+initialBackoff, maxRateLimitDuration)
+		replay.nextTime = now + replay.cachedDelay
+		return pb.Outcome_OUTCOME_CANCELED
+	}
+	replay.cachedDelay = 0
+	return outcome
 }

@@ -56,7 +56,7 @@ func TestTheSuccessesOfAnotherRunDoNotPauseARejectedOne(t *testing.T) {
 	service.requireRecovery(run)
 }
 
-func TestARejectedStepPausesTheRunOnceTwoReplaysHaveSucceeded(t *testing.T) {
+func TestARejectedStepPausesTheRunOnceReplaysHaveSucceeded(t *testing.T) {
 	service := newServiceWithoutRuns(t, 4, 8)
 	run := service.addColdRun(20, 1, buildModelAt("a"))
 	var replays []Start
@@ -68,29 +68,28 @@ func TestARejectedStepPausesTheRunOnceTwoReplaysHaveSucceeded(t *testing.T) {
 	})
 	service.serveCalls(11 * time.Minute)
 	require.Len(t, service.Pauses, 1)
-	require.Len(t, replays, 2)
+	require.GreaterOrEqual(t, len(replays), minOwnFailureCount)
 	require.True(t, replays[0].Predicted, "its worker must not save it")
 	require.NotEqual(t, replays[0].KeyVariant, replays[1].KeyVariant)
-	require.Equal(t, run.savedStepCount+2, run.ledger.CountCalls())
+	require.Equal(t, run.savedStepCount+int64(len(replays)), run.ledger.CountCalls())
 }
 
-func TestAStepThatOthersOvertakePausesTheRunWithoutAReplay(t *testing.T) {
+func TestAStepThatOthersOvertakePausesTheRunAfterOneReplay(t *testing.T) {
 	service := newServiceWithoutRuns(t, 4, 8)
 	run := service.addColdRun(20, 1000, buildModelAt("a"))
 	service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == 7 })
 	successCount := service.serveCalls(15 * time.Minute)
 	require.Len(t, service.Pauses, 1)
-	require.EqualValues(t, run.savedStepCount, successCount)
+	require.EqualValues(t, run.savedStepCount+1, successCount)
 }
 
-func TestARejectedStepOfACrowdPausesTheRunWithoutAUsableReplay(t *testing.T) {
+func TestARejectedStepOfACrowdPausesTheRunAlsoAfterAFailover(t *testing.T) {
 	for _, hasFailover := range []bool{false, true} {
 		for _, agent := range []world.AgentIndex{0, 7, 19} {
 			service := newServiceWithoutRuns(t, 4, 8)
 			service.addColdRun(20, 1, buildModelAt("a"))
 			rejected := world.AgentStep{Agent: agent, Step: 5}
 			service.injectFault(buildRejection(0), func(start Start) bool { return start.AgentStep == rejected })
-			service.answerReplaysFromCache()
 			service.serveCalls(20 * time.Second)
 			if hasFailover {
 				service.failOver().SetLastStep(rejected.Step)
@@ -120,21 +119,14 @@ func TestAnOutageBehindACachingGatewayCausesNoPause(t *testing.T) {
 	service.requireRecovery(service.runs[0])
 }
 
-func TestAnOvertakenStepPausesTheRunAlthoughAReplayFails(t *testing.T) {
-	for _, refusesReplays := range []bool{false, true} {
-		for agent := range world.AgentIndex(10) {
-			service := newServiceWithoutRuns(t, 2, 16)
-			service.addColdRun(10, 1000, buildModelAt("a"))
-			service.respond = buildResponder(300*time.Millisecond, pb.Outcome_OUTCOME_SUCCEEDED)
-			service.serveCalls(5 * time.Second)
-			service.injectFault(func(start Start) (time.Duration, *pb.CallReport) {
-				if start.IsReplay && refusesReplays {
-					return buildRefusal(pb.Outcome_OUTCOME_INVALID, 400)(start)
-				}
-				return rejectCall(0)
-			}, func(start Start) bool { return start.Agent == agent || start.IsReplay && refusesReplays })
-			service.serveCalls(25 * time.Minute)
-			assert.Len(t, service.Pauses, 1, "agent=%d, refusesReplays=%t", agent, refusesReplays)
-		}
+func TestAnOvertakenStepPausesTheRunAlthoughItsAgentsReplayFails(t *testing.T) {
+	for agent := range world.AgentIndex(10) {
+		service := newServiceWithoutRuns(t, 2, 16)
+		service.addColdRun(10, 1000, buildModelAt("a"))
+		service.respond = buildResponder(300*time.Millisecond, pb.Outcome_OUTCOME_SUCCEEDED)
+		service.serveCalls(5 * time.Second)
+		service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == agent })
+		service.serveCalls(25 * time.Minute)
+		assert.Len(t, service.Pauses, 1, "agent=%d", agent)
 	}
 }

@@ -1,7 +1,7 @@
 package dispatch
 
 import (
-	"cmp"
+	"strings"
 	"time"
 
 	"outstep/internal/pb"
@@ -13,30 +13,37 @@ import (
 // working model has generated them all. So a chain stays at its endpoint, and begins again with the
 // plain request if the step must leave it, or if an operator may have changed the model.
 
-const statusOK, minServerErrorStatus = 200, 500
+const (
+	statusOK, minErrorStatus, minServerErrorStatus            = 200, 400, 500
+	statusTooLarge, statusUnprocessable, statusGatewayTimeout = 413, 422, 504
+)
 
 // replyChain describes the replies behind a step's previousError. It is zero if that changes no request.
 type replyChain struct {
 	endpoint *routing.Endpoint
 	length   int
-	// firstTime is when the first reply was reported.
-	firstTime time.Duration
 }
 
-// recordInvalidResponse sets what the step's next attempt learns of it.
-func (run *Run) recordInvalidResponse(now time.Duration, retry *retryState, failed *call, report *pb.CallReport) {
-	retry.keyVariant++
-	status := report.GetHttpStatus()
-	isReply := run.model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI &&
-		(status == statusOK || status >= minServerErrorStatus)
+// recordResponse sets what the step's next attempt learns of a failed one.
+func (run *Run) recordResponse(retry *retryState, failed *call, report *pb.CallReport) {
+	outcome, status := report.GetOutcome(), report.GetHttpStatus()
+	isRefusedReply := outcome == pb.Outcome_OUTCOME_FATAL && report.MayBeBilled() && status < minErrorStatus
+	if isRefusedReply || outcome == pb.Outcome_OUTCOME_INVALID {
+		retry.keyVariant++
+	}
+	retry.hasReply = outcome == pb.Outcome_OUTCOME_INVALID && (status <= statusOK || status == minErrorStatus ||
+		status == statusTooLarge || status == statusUnprocessable)
+	isReply := run.model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI && (status == statusOK ||
+		status >= minServerErrorStatus || report.GetIsTruncationProbe() ||
+		strings.HasPrefix(report.GetError(), "reply"))
 	switch {
+	case outcome != pb.Outcome_OUTCOME_INVALID || report.GetIsEndpointFault():
 	case !isReply:
 		retry.previousError, retry.chain = report.GetError(), replyChain{}
 	case !failed.precedesRestart:
 		retry.previousError, retry.chain.endpoint = report.GetError(), failed.endpoint
-		if isRefusal(report) {
+		if !report.GetIsTruncationProbe() {
 			retry.chain.length++
-			retry.chain.firstTime = cmp.Or(retry.chain.firstTime, now)
 		}
 	}
 }
@@ -50,7 +57,7 @@ func (retry *retryState) restartChain() {
 // restartChains follows a resume or a change of the model.
 func (run *Run) restartChains() {
 	for retry := range run.retries.states {
-		if retry.chain.length >= maxInvalidCount {
+		if retry.chain.length >= minOwnFailureCount {
 			retry.repeatedChainLength = retry.chain.length
 		}
 		retry.restartChain()
@@ -62,24 +69,21 @@ func (run *Run) restartChains() {
 	}
 }
 
-func (retry *retryState) getMaxChainLength() int { return maxInvalidCount + retry.repeatedChainLength }
-
-// continuesChain is true for an invalid reply between the first and the last of a chain. A working model may give
-// those too, so they are no evidence against the route. retry may be nil.
-func (retry *retryState) continuesChain(report *pb.CallReport) bool {
-	return retry != nil && report.GetOutcome() == pb.Outcome_OUTCOME_INVALID &&
-		retry.chain.length > 0 && retry.chain.length+1 < retry.getMaxChainLength()
+func (retry *retryState) getMaxChainLength() int {
+	return minOwnFailureCount + retry.repeatedChainLength
 }
 
-// findChainRoute returns the route at which a step must continue its chain.
+// findChainRoute returns the route at which a step must continue its chain. A
+// complete chain stays only where the step has own failures, since that endpoint serves other steps.
 func (run *Run) findChainRoute(retry *retryState) (routing.Route, bool) {
 	route, ok := run.routes.FindRoute(retry.chain.endpoint)
-	return route, ok && (route.MayBeWorking() || !run.routes.HasHealthyRoute()) &&
-		(retry.chain.length < retry.getMaxChainLength() || run.servesOtherSteps(retry))
+	return route, ok && !route.IsAvoided() && (retry.chain.length < retry.getMaxChainLength() || retry.own.count > 0)
 }
 
-// servesOtherSteps reports whether the chain's endpoint has answered a call that began after its first reply.
-func (run *Run) servesOtherSteps(retry *retryState) bool {
-	return retry.chain.length > 0 && retry.chain.endpoint.FirstAttempts.HaveSucceededSince(retry.chain.firstTime) &&
-		!run.isRouteExcluded(retry.chain.endpoint)
+// hasUntriedRequest reports whether the step's chain is incomplete, or another URL may serve it.
+func (run *Run) hasUntriedRequest(now time.Duration, retry *retryState) bool {
+	if retry.chain.length > 0 && (retry.chain.length < retry.getMaxChainLength() || retry.own.count > 0) {
+		return retry.chain.length < retry.getMaxChainLength()
+	}
+	return len(run.listUntriedRoutes(now, retry)) > 0
 }

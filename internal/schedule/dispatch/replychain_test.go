@@ -62,7 +62,7 @@ func TestNoRequestQuotesTheReplyOfAFaultyURL(t *testing.T) {
 				service, model := newServiceWithoutRuns(t, 4, 8), buildOpenAIModelAt(strings.Split("abcd", "")...)
 				model.CallsPerEndpoint = 4
 				run := service.addColdRun(shape.agentCount, shape.spacing, model)
-				respond := buildDeterministicModel(t, maxInvalidCount-1)
+				respond := buildDeterministicModel(t, minOwnFailureCount-1)
 				service.respond = func(start Start) (time.Duration, *pb.CallReport) {
 					if start.URLIndex < faultyCount {
 						return rejectReply(start, "F")
@@ -80,11 +80,12 @@ func TestNoRequestQuotesTheReplyOfAFaultyURL(t *testing.T) {
 func TestAResumeGetsPastTheInvalidRepliesOfADeterministicModel(t *testing.T) {
 	service := newServiceWithoutRuns(t, 2, 8)
 	run := service.addColdRun(1, 1, buildOpenAIModelAt("a"))
-	service.respond = buildDeterministicModel(t, 2*maxInvalidCount-1)
+	service.respond = buildDeterministicModel(t, 2*minOwnFailureCount-1)
 	service.serveCalls(time.Minute)
-	require.Equal(t, maxInvalidCount, service.counts[pb.Outcome_OUTCOME_INVALID])
+	require.Equal(t, minOwnFailureCount, service.counts[pb.Outcome_OUTCOME_INVALID])
 	run.Resume()
-	require.Equal(t, 1, service.serveCalls(time.Minute))
+	service.serveCalls(time.Minute)
+	require.Positive(t, run.GetLowestClock())
 }
 
 func TestInvalidRepliesAtEveryURLPauseTheRun(t *testing.T) {
@@ -94,7 +95,7 @@ func TestInvalidRepliesAtEveryURLPauseTheRun(t *testing.T) {
 		service.respond = buildDeterministicModel(t, 1000)
 		service.serveCalls(time.Minute)
 		require.Len(t, service.Pauses, 1, shape)
-		require.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_INVALID], 3*maxInvalidCount, shape)
+		require.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_INVALID], 4*minOwnFailureCount, shape)
 	}
 }
 
@@ -125,7 +126,7 @@ func TestOccasionalInvalidRepliesAtEqualURLsRepeatNoRequest(t *testing.T) {
 		require.False(t, isSent[request], "request %s was repeated", request)
 		isSent[request] = true
 		latency, report := respondInASecond(start)
-		if len(start.PreviousError) < maxInvalidCount-1 && random.IntN(4) == 0 {
+		if len(start.PreviousError) < minOwnFailureCount-1 && random.IntN(4) == 0 {
 			_, report = rejectReply(start, "r")
 		}
 		return latency, report

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -11,128 +10,106 @@ import (
 )
 
 const (
-	minErrorStatus  = 400
-	maxInvalidCount = 5
-	// A step pauses its run after maxFailureCount failures of one kind that span Model.RetryTimeout.
-	maxFailureCount = 10
-	// maxRateLimitDuration outlasts a limit per minute, so shorter series of rejections never pause a run.
-	maxRateLimitDuration = 70 * time.Second
-
 	initialBackoff = 50 * time.Millisecond
 	maxBackoff     = 5 * time.Second
 )
 
-// retryState holds the failures of one agent step.
+// retryState has the breaker of one agent step. Each failure opens it for a backoff and any Retry-After.
 type retryState struct {
-	step           world.AgentStep
-	failureCount   int
-	firstStartTime time.Duration
-	// retryTime is the end of the latest backoff, including any Retry-After.
-	retryTime time.Duration
-	// delayNumber identifies that backoff, and endpoint, which may be nil, is that of the call that caused it.
+	routing.Breaker
+	step world.AgentStep
+	// firstFailureID is the newest call that had started at the first failure.
+	firstFailureID CallID
+	// delayNumber identifies the latest delay.
 	delayNumber int
-	endpoint    *routing.Endpoint
-	// minRetryTime bounds an early end of that backoff.
-	minRetryTime time.Duration
-	// retryTimes, which may be nil, has the end of each endpoint's latest Retry-After.
-	retryTimes map[*routing.Endpoint]time.Duration
-	// rejected has only the rejections since the run's latest success.
-	billed, refused, rejected failureSeries
-	// overtakenCount times, a new step has started and succeeded between two rejections of this one. The latest
-	// such rejection, or else the first, was at overtakenTime.
-	overtakenCount int
-	overtakenTime  time.Duration
-	// replies has the path of each failure in refused for which isReplyToStep holds.
-	replies []pathKey
-	// refusals has the path of each failure in refused.
-	refusals        []pathKey
+	// These have the latest failure at each endpoint, and the end of its Retry-After.
+	failureTimes, retryTimes map[*routing.Endpoint]time.Duration
+	// billed has the failures that are no rejections, timeoutCount of them timeouts.
+	// rejected has the others since the run's latest success.
+	billed, rejected routing.Breaker
+	timeoutCount     int
+	own              ownFailures
+	// Until witnessDeadline, the step starts only on a path where it has a witness.
+	witnessDeadline time.Duration
 	triedURLIndexes []int32
-	// lastWorkerID made the latest attempt. retestID, unless 0, should make the next one, as retestedIDs have.
-	lastWorkerID, retestID WorkerID
-	retestedIDs            []WorkerID
-	// keyVariant counts the refused responses. previousError changes only after an invalid one.
+	// keyVariant counts the invalid responses, and previousError describes the latest.
 	keyVariant    uint64
 	previousError string
 	chain         replyChain
 	// repeatedChainLength is that of the chain that paused the run. A deterministic model repeats it after a resume.
 	repeatedChainLength int
-}
-
-// failureSeries counts failures of one kind.
-type failureSeries struct {
-	count     int
-	firstTime time.Duration
-}
-
-func (series *failureSeries) addFailure(now time.Duration) {
-	if series.count == 0 {
-		series.firstTime = now
-	}
-	series.count++
-}
-
-func (series *failureSeries) hasLasted(now, duration time.Duration) bool {
-	return series.count >= maxFailureCount && now-series.firstTime >= duration
-}
-
-func (series *failureSeries) formatSummary(now time.Duration, verb string) string {
-	return fmt.Sprintf("%d attempts %s in %s", series.count, verb, (now - series.firstTime).Round(time.Second))
+	// hasReply is set if the latest failure was a response to the body of the request, which an outage does not give.
+	hasReply bool
+	// skipError, unless empty, is saved in place of a response.
+	skipError string
 }
 
 // retryTable indexes the unsaved steps of a run that have failed.
 type retryTable struct {
 	// states holds each agentState.retry that is not nil.
 	states map[*retryState]struct{}
-	// delayedAgents holds the agents whose next step is in a backoff, which one of these timers ends.
+	// delayedAgents holds the agents whose next step is in a delay, which one of the first two timers ends.
 	// The dispatcher's timers would retain a removed run until then.
-	delayedAgents                   map[world.AgentIndex]bool
-	backoffTimers, retryAfterTimers timerHeap
+	delayedAgents                                map[world.AgentIndex]bool
+	backoffTimers, retryAfterTimers, probeTimers timerHeap
+	witnessTable
+	// explainedCount belongs to isCausedByStep.
+	explainedCount int
 	// lastBilledFailure explains a pause that calls of unknown cost cause.
 	lastBilledFailure Pause
-	// lastSuccessTime is that of any call of the run.
-	lastSuccessTime time.Duration
-	// newestSuccessStartTime is the latest start of a first attempt that has succeeded.
-	newestSuccessStartTime time.Duration
-	// quotaErrors has the reports with MayBeQuotaExhausted since lastSuccessTime.
-	quotaErrors    failureSeries
-	quotaDelay     quotaDelay
-	refusalsByPath map[pathKey]pathRefusals
-	// rejectionsByPath has the rejections since the run's latest success on each path.
-	rejectionsByPath map[pathKey]failureSeries
-	// hasNewRoutes is set from a change of the run's URLs until endExcludedDelays has applied it.
-	hasNewRoutes bool
+	// lastSuccessTime is that of any call of the run but a replay. A new step last started at firstAttemptTime.
+	lastSuccessTime, firstAttemptTime time.Duration
+	// quotaErrors has the reports with MayBeQuotaExhausted since lastSuccessTime. unserved has the
+	// billed failures while no URL has served the run.
+	quotaErrors, unserved routing.Breaker
+	quotaDelay            quotaDelay
 }
 
 func newRetryTable() retryTable {
 	return retryTable{
 		states: map[*retryState]struct{}{}, delayedAgents: map[world.AgentIndex]bool{},
-		rejectionsByPath: map[pathKey]failureSeries{},
-		refusalsByPath:   map[pathKey]pathRefusals{}, quotaDelay: quotaDelay{endTimes: map[int32]time.Duration{}},
+		witnessTable: witnessTable{map[pathKey]CallID{}, map[*routing.Endpoint]witness{}},
+		quotaDelay:   quotaDelay{endTimes: map[int32]time.Duration{}},
 	}
 }
 
-// remove forgets a step that has been saved.
+// remove deletes a step that has been saved.
 func (table *retryTable) remove(agent world.AgentIndex, retry *retryState) {
 	delete(table.delayedAgents, agent)
 	delete(table.states, retry)
+	if len(table.states) == 0 {
+		clear(table.witnessIDs)
+		clear(table.latestWitnesses)
+	}
 }
 
-// resetFailures ends every backoff, and gives every step its full number of attempts again.
-func (table *retryTable) resetFailures() {
-	table.lastBilledFailure, table.quotaErrors = Pause{}, failureSeries{}
-	clear(table.refusalsByPath)
-	clear(table.rejectionsByPath)
+// findRetry returns the state of the call's step, or nil if that has not failed.
+func (run *Run) findRetry(call *call) *retryState {
+	if retry := run.agents[call.Agent].retry; retry != nil && retry.step == call.AgentStep {
+		return retry
+	}
+	return nil
+}
+
+// resetFailures ends every delay, and requires minOwnFailureCount further own failures of every step.
+func (run *Run) resetFailures() {
+	table := &run.retries
+	table.lastBilledFailure, table.quotaErrors, table.unserved = Pause{}, routing.Breaker{}, routing.Breaker{}
 	for retry := range table.states {
-		*retry = retryState{
-			firstStartTime: retry.firstStartTime, keyVariant: retry.keyVariant, previousError: retry.previousError,
-			delayNumber: retry.delayNumber, step: retry.step, repeatedChainLength: retry.repeatedChainLength,
-			overtakenCount: retry.overtakenCount, overtakenTime: retry.overtakenTime,
+		if retry.skipError == "" || run.findLeaseHolder(retry.step.Agent) == nil {
+			*retry = retryState{
+				step: retry.step, firstFailureID: retry.firstFailureID, delayNumber: retry.delayNumber,
+				keyVariant: retry.keyVariant, previousError: retry.previousError,
+				repeatedChainLength: retry.repeatedChainLength, own: retry.own,
+			}
+			retry.own.subtract(minOwnFailureCount)
 		}
 	}
 	table.fireTimers(math.MaxInt64)
 }
 
 func (table *retryTable) fireTimers(now time.Duration) {
+	table.probeTimers.fireExpired(now)
 	table.backoffTimers.fireExpired(now)
 	table.retryAfterTimers.fireExpired(now)
 }
@@ -143,19 +120,6 @@ func (dispatcher *Dispatcher) drawBackoff(failureCount int) time.Duration {
 	return limit/2 + time.Duration(dispatcher.random.Int64N(int64(limit/2)))
 }
 
-// drawStepBackoff returns the delay before the step of failed is retried. It does not grow with a timeout while all
-// endpoints fail: the step is not the cause, and model.timeout and the endpoints' windows already pace the calls.
-// A run without a budget keeps the full backoff, since nothing else limits the cost of its attempts.
-func (run *Run) drawStepBackoff(
-	now time.Duration, failed *call, outcome pb.Outcome, isCausedByStep bool,
-) time.Duration {
-	if len(run.model.GetBudget()) > 0 && run.hasTimedOut(now, failed, outcome) && !isCausedByStep &&
-		!run.routes.HasWorkingRoute(true) {
-		return run.dispatcher.drawBackoff(1)
-	}
-	return run.dispatcher.drawBackoff(run.agents[failed.Agent].retry.failureCount)
-}
-
 // retryStep handles the failure of a call that has just been detached.
 func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport, cause failureCause) {
 	// Adopted hedges look like ordinary calls, so only the last call of a step counts as its failure.
@@ -164,103 +128,56 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 		run.enqueueStep(failed.Agent)
 		return
 	}
+	state := &run.agents[failed.Agent]
+	if state.retry == nil {
+		state.retry = &retryState{step: failed.AgentStep, firstFailureID: run.dispatcher.lastCallID}
+		run.retries.states[state.retry] = struct{}{}
+	}
+	retry := state.retry
+	run.callCounters.retryCount++
+	run.recordResponse(retry, failed, report)
+	if report.GetIsTruncationProbe() {
+		run.enqueueStep(failed.Agent)
+		return
+	}
 	run.statistics.LastError = report.GetError()
 	if cause.isWorker {
 		run.statistics.LastError = failed.worker.formatError(report.GetError())
 	}
 	run.recordFailure(now, failed, run.statistics.LastError)
-	run.callCounters.retryCount++
-	state := &run.agents[failed.Agent]
-	if state.retry == nil {
-		state.retry = &retryState{step: failed.AgentStep, firstStartTime: failed.startTime, overtakenTime: now}
-		run.retries.states[state.retry] = struct{}{}
+	if retry.FailureCount == 0 {
+		retry.failureTimes = map[*routing.Endpoint]time.Duration{}
+		retry.retryTimes = map[*routing.Endpoint]time.Duration{}
 	}
-	retry := state.retry
-	retry.lastWorkerID = WorkerID(failed.worker.ID)
-	if retry.retestID == retry.lastWorkerID {
-		retry.retestedIDs = append(retry.retestedIDs, retry.retestID)
-	}
-	retry.retestID = 0
-	isNewURL := (retry.refused.count > 0 || isRefusal(report)) && run.markURLTried(retry, failed.endpoint)
-	run.countFailure(now, failed, report, cause.isStep)
+	retry.AddFailure(now)
+	retry.witnessDeadline = 0
+	retryAfter := report.GetRetryAfter().AsDuration()
+	retry.failureTimes[failed.endpoint], retry.retryTimes[failed.endpoint] = now, now+retryAfter
+	isNewURL := run.markURLTried(retry, failed, report)
+	run.countFailure(now, retry, failed, report)
 
-	timers, retryAfter := &run.retries.backoffTimers, report.GetRetryAfter().AsDuration()
-	if retryAfter > 0 {
+	timers, backoff := &run.retries.backoffTimers, run.dispatcher.drawBackoff(retry.FailureCount)
+	switch {
+	case retry.skipError != "":
+		run.enqueueStep(failed.Agent)
+		return
+	case retryAfter > 0:
 		timers = &run.retries.retryAfterTimers
-		if retry.retryTimes == nil {
-			retry.retryTimes = map[*routing.Endpoint]time.Duration{}
+		if len(run.routes.List()) > 1 {
+			retryAfter = min(retryAfter, routing.MaxGlobalRetryAfter)
 		}
-		retry.retryTimes[failed.endpoint] = now + retryAfter
-	}
-	retry.endpoint, retry.minRetryTime = failed.endpoint, now+min(retryAfter, routing.MaxGlobalRetryAfter)
-	backoff := run.drawStepBackoff(now, failed, report.GetOutcome(), cause.isStep)
-	if isNewURL && len(run.listUntriedRoutes(now, retry)) > 0 {
+	case isNewURL && len(run.listUntriedRoutes(now, retry)) > 0,
+		// model.timeout and the windows pace these calls. Without a budget, nothing else would limit their cost.
+		len(run.model.GetBudget()) > 0 && run.hasTimedOut(now, failed, report.GetOutcome()) &&
+			!run.routes.HasWorkingRoute(true):
 		backoff = min(backoff, initialBackoff)
+	case run.needsWitness(now, retry):
+		// An attempt without a witness proves nothing, so many failing steps share a low rate of those.
+		latency := time.Duration(retry.own.endpoint.GetMeanLatency())
+		delay := max(backoff, 3*latency+4*witnessCheckInterval)
+		retry.witnessDeadline = now + delay*time.Duration(1+len(run.retries.states)/maxFailureCount)
+		run.awaitWitness(now, retry)
+		return
 	}
 	run.delayStep(failed.Agent, timers, now+retryAfter+backoff)
-}
-
-func (run *Run) getRejectionTimeout() time.Duration {
-	return max(run.model.GetRetryTimeout().AsDuration(), maxRateLimitDuration)
-}
-
-// countFailure pauses the run if no further attempt at the step is expected to succeed.
-func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallReport, isCausedByStep bool) {
-	retry := run.agents[failed.Agent].retry
-	retry.failureCount++
-	pause := Pause{Step: &failed.AgentStep, Cause: report.GetError(), Response: report.GetResponse()}
-	if report.MayBeBilled() {
-		run.retries.lastBilledFailure = pause
-	}
-	pauseRun := func(summary string) {
-		pause.Cause = summary + ", the last with: " + report.GetError()
-		run.requestPause(pause)
-	}
-	retryTimeout := run.model.GetRetryTimeout().AsDuration()
-	if isRefusal(report) {
-		retry.refused.addFailure(now)
-		retry.refusals = append(retry.refusals, failed.getPathKey())
-		if isReplyToStep(report) {
-			retry.replies = append(retry.replies, failed.getPathKey())
-		}
-	}
-	switch report.GetOutcome() {
-	case pb.Outcome_OUTCOME_FAILED:
-		retry.billed.addFailure(now)
-		if retry.billed.hasLasted(now, retryTimeout) {
-			pauseRun(retry.billed.formatSummary(now, "failed"))
-		}
-	case pb.Outcome_OUTCOME_REJECTED:
-		if report.GetMayBeQuotaExhausted() {
-			run.countQuotaError(now, failed, report, pause)
-		}
-		// Other calls may use up a limit that a large request needs in full, so only the time without them counts.
-		if run.retries.lastSuccessTime > retry.rejected.firstTime {
-			retry.rejected = failureSeries{}
-		}
-		retry.rejected.addFailure(now)
-		run.collectEvidence(now, retry, isCausedByStep)
-		if retry.rejected.hasLasted(now, run.getRejectionTimeout()) &&
-			run.confirmStepFault(now, retry, isCausedByStep) {
-			pauseRun(retry.rejected.formatSummary(now, "were rejected") + " although the service answered other steps")
-		}
-	case pb.Outcome_OUTCOME_INVALID:
-		run.recordInvalidResponse(now, retry, failed, report)
-		if isRefusal(report) && run.isInvalidEverywhere(now, failed, report) {
-			pauseRun(fmt.Sprintf("%d invalid responses", retry.refused.count))
-		}
-	case pb.Outcome_OUTCOME_FATAL:
-		if isRefusedReply := report.MayBeBilled() && report.GetHttpStatus() < minErrorStatus; isRefusedReply {
-			retry.keyVariant++
-		}
-		// Such attempts are free, and a run that has had a success may have a path that still works.
-		minCount := 1
-		if run.retries.lastSuccessTime > 0 && max(len(run.dispatcher.workers), len(run.routes.List())) > 1 {
-			minCount = maxInvalidCount
-		}
-		if !isRefusal(report) || run.isRefusedEverywhere(now, retry, minCount) &&
-			!run.requestRetest(now, retry, failed) {
-			run.requestPause(pause)
-		}
-	}
 }

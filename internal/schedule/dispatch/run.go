@@ -55,6 +55,8 @@ type Run struct {
 
 	ready  *order.Queue
 	routes *routing.Table
+	// servedURLs has the routing.Route.URLHash of each URL that has ever served the run.
+	servedURLs map[uint64]bool
 	// inheritedLimits is from the ledger of an earlier dispatcher.
 	inheritedLimits map[uint64]*pb.EndpointLimits
 	// inheritedVariants has the first key variant of each step in Ledger.KeyVariants of an earlier dispatcher.
@@ -65,7 +67,6 @@ type Run struct {
 
 	bypass      windowBypass
 	retries     retryTable
-	rejections  runRejections
 	replay      stepReplay
 	stallTrial  stallTrial
 	speculation speculation
@@ -100,6 +101,7 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		routes:            dispatcher.cluster.AddTable(),
 		ledger:            budget.NewLedger(entry),
 		inheritedVariants: importKeyVariants(entry.GetLedger()),
+		servedURLs:        importServedURLs(entry.GetLedger()),
 		inheritedLimits:   entry.GetLedger().GetEndpointLimits(),
 	}
 	run.ready = order.NewQueue(order.Config{
@@ -107,7 +109,9 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		GetAgent: func(agent world.AgentIndex) *order.Agent { return &run.agents[agent].Agent },
 	})
 	run.speculation = newSpeculation(run)
-	run.replay.importSuspect(entry.GetLedger().GetRejectedStep())
+	if input := entry.GetLedger().GetKeptInput(); input != nil {
+		run.replay.inputs = []*pb.KeptInput{input}
+	}
 	dispatcher.runs = append(dispatcher.runs, run)
 	run.activate()
 	run.SetModel(spec.GetModel())
@@ -176,8 +180,8 @@ func (run *Run) SetModel(model *pb.Model) {
 	routeVersion := run.routes.GetVersion()
 	run.routes.SetModel(model)
 	if run.routes.GetVersion() != routeVersion {
-		run.rejections, run.retries.hasNewRoutes = runRejections{}, true
-		run.dispatcher.nextHealthCheckTime = 0
+		run.retries.retryAfterTimers.fireExpired(math.MaxInt64) // placeRetry still applies each to its endpoint.
+		run.dispatcher.nextHealthCheckTime, run.retries.unserved = 0, routing.Breaker{}
 		clear(run.retries.quotaDelay.endTimes)
 	}
 	run.ready.SetDispatchOrder(model.GetDispatchOrder())
@@ -189,7 +193,7 @@ func (run *Run) SetModel(model *pb.Model) {
 func (run *Run) Pause() {
 	run.paused = true
 	run.speculation.cancelCalls()
-	run.routes.ResetPaths()
+	run.routes.CloseBreakers()
 	run.routes.SetPaused(true)
 }
 
@@ -204,8 +208,7 @@ func (run *Run) Resume() {
 	run.cancelRetryAfter()
 	run.ledger.Resume()
 	run.restartChains()
-	run.retries.resetFailures()
-	run.replay.resetResults()
+	run.resetFailures()
 }
 
 func (run *Run) requestPause(pause Pause) {

@@ -139,7 +139,7 @@ func (run *Run) PrepareLedger() *pb.Ledger {
 	run.activate()
 	next := run.ledger.PrepareVersion(run.getDemand())
 	next.EndpointLimits, next.KeyVariants = run.inheritedLimits, run.exportKeyVariants()
-	next.RejectedStep = run.exportSuspect()
+	next.ServedUrls, next.KeptInput = run.exportServedURLs(), run.exportKeptInput()
 	if run.started {
 		next.EndpointLimits = run.exportLimits()
 	}

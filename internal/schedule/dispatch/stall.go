@@ -105,7 +105,7 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWork
 		isProbe := call.startTime > endpoint.ResponseGap.StartTime+minAge
 		isEndpointStalled := endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) &&
 			(endpoint.ResponseGap.IsStalled || (isUnexplained || isProbe) && 2*endpointCount <= routeCount ||
-				isProbe && endpoint.IsFailing()) && run.routes.HasHealthyRoute()
+				isProbe && run.hasOpenBreaker(endpoint)) && run.routes.HasHealthyRoute()
 		// Because of shiftRotation, a worker's first agents are all slow only by chance.
 		hasNeverSucceeded := worker.lastSuccess.endpoint == nil
 		isWorkerStalled := worker.ResponseGap.Exceeds(now, unansweredCounts[worker], threshold) &&
@@ -180,7 +180,6 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 			running, hasReadySteps[run.routes] = append(running, run), run.ready.Len() > 0
 			typicalLatency := run.routes.GetTypicalLatency()
 			run.routes.CheckHealth(now, typicalLatency, run.ready.GetNextMoveTime())
-			run.endExcludedDelays(now)
 			run.repeatStalledCalls(now, typicalLatency, silentWorkers)
 			run.checkWindows(now, typicalLatency)
 			lowestLatency = min(cmp.Or(lowestLatency, math.MaxInt64), max(1, typicalLatency))
@@ -195,6 +194,6 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 // needsHealthCheck reports whether nextHealthCheckTime is a deadline.
 func (run *Run) needsHealthCheck() bool {
 	return run.isRunning() && ((len(run.routes.List()) > 1 || run.callCounts.running > 0) && run.ready.Len() > 0 ||
-		(len(run.routes.List()) > 1 || run.retries.hasNewRoutes) && len(run.retries.delayedAgents) > 0 ||
+		len(run.routes.List()) > 1 && len(run.retries.delayedAgents) > 0 ||
 		run.callCounts.running > 0 && max(len(run.routes.List()), len(run.dispatcher.workers)) > 1)
 }

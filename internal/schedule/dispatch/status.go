@@ -88,7 +88,7 @@ func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepSta
 	state := &run.agents[agent]
 	status := StepStatus{AgentStep: world.AgentStep{Agent: agent, Step: run.getNextStep(agent)}, Phase: PhaseReady}
 	if state.retry != nil {
-		status.FailureCount = state.retry.failureCount
+		status.FailureCount = state.retry.FailureCount
 	}
 	status.Age = now - run.getFirstStartTime(status.AgentStep, now)
 	switch call := run.findLeaseHolder(agent); {
@@ -101,7 +101,7 @@ func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepSta
 			status.Phase = PhaseSaving
 		}
 	case run.retries.delayedAgents[agent]:
-		status.Phase, status.RetryDelay = PhaseBackoff, max(0, state.retry.retryTime-now)
+		status.Phase, status.RetryDelay = PhaseBackoff, max(0, state.retry.RetryTime-now)
 	case !state.IsReleased:
 		status.Phase = PhaseSaving // idle steps that it waits for
 		if blocker, throttled, ok := run.board.GetBlocker(agent); ok {

@@ -64,8 +64,6 @@ type worker struct {
 	callCounts map[world.RunUID]int64
 
 	lastSuccess, lastFailure pathOutcome
-	// lastSuccessStartTime is when the call of lastSuccess started.
-	lastSuccessStartTime time.Duration
 }
 
 func (worker *worker) listCalls() []*call {

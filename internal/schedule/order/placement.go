@@ -42,6 +42,11 @@ func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentSt
 		return queue.placeHeldStep(now, held, isPrefetch)
 	}
 	next := queue.config.Routes.TakeOpenRoute(now, isPrefetch)
+	if next.NeedsNewStep(now) {
+		if step, ok := queue.takeProbeStep(now, next, isPrefetch); ok {
+			return step, routing.Placement{Route: next, Worker: next.TakeWorker(isPrefetch)}
+		}
+	}
 	step, isWarm, ok := queue.takeStep(now, next, isPrefetch, false)
 	for index := 0; !ok; index++ {
 		if index == len(queue.config.Routes.List()) {

@@ -36,11 +36,10 @@ type Endpoint struct {
 	pool   *workerPool
 	paths  map[*Worker]*path
 	// CallCount counts the calls that occupy a slot. RunningCount leaves out those that wait at their worker.
-	// The caller maintains these five.
+	// The caller maintains these four.
 	CallCount, RunningCount int
 	// DisconnectedCount counts the calls that may still run on workers without a session.
 	DisconnectedCount int
-	FirstAttempts     FirstAttempts
 	// ProgressTime is that of the latest success of a call that started within the window.
 	ProgressTime time.Duration
 
@@ -50,8 +49,6 @@ type Endpoint struct {
 	fixedLimit *fixedLimit
 	backoff    isolationBackoff
 	meter      isolationMeter
-	rejections rejectionSeries
-	starts     recentStarts
 	health
 }
 
@@ -64,8 +61,6 @@ func (endpoint *Endpoint) UpdateController(sendEvent func(admission.Controller))
 // ObserveStart precedes the moment at which a call is counted as running.
 func (endpoint *Endpoint) ObserveStart(now time.Duration, start admission.Start) admission.Snapshot {
 	endpoint.ResponseGap.ObserveStart(now, start.RunningCount)
-	endpoint.rejections.pendingCount++
-	endpoint.starts.addStart(now)
 	snapshot := endpoint.controller.ObserveStart(now, start)
 	endpoint.limits = endpoint.controller.GetLimits()
 	return snapshot
@@ -79,9 +74,12 @@ func (endpoint *Endpoint) ObserveEnd(
 	if end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED {
 		endpoint.meter.successCount++
 	}
+	rejections := &endpoint.rejections
 	end.RetryAfter = GetSharedRetryAfter(end.StepRetryAfter, endpoint.rejectionCount)
-	if endpoint.rejections.observeEnd(now, end, &endpoint.starts) && end.StepRetryAfter > 0 {
-		end.AcceptsNoCall, end.RetryAfter = true, endpoint.rejections.getBanDuration(end.StepRetryAfter)
+	if end.StepRetryAfter > 0 && end.RunningCount <= 1 &&
+		rejections.HasLasted(now, FailureThreshold, minRejectionDuration) {
+		retryAfter := limitRetryAfter(end.StepRetryAfter, rejections.FailureCount)
+		end.AcceptsNoCall, end.RetryAfter = true, GetSharedRetryAfter(retryAfter, rejections.FailureCount)
 	}
 	endpoint.controller.ObserveEnd(now, *end)
 	endpoint.limits = endpoint.controller.GetLimits()
@@ -134,14 +132,6 @@ func (endpoint *Endpoint) IsLoopback() bool { return endpoint.shared.scope == sc
 // PeekWorker returns the worker that TakeWorker would, or nil.
 func (endpoint *Endpoint) PeekWorker(isPrefetch bool) *Worker {
 	return endpoint.pool.peekNext(isPrefetch)
-}
-
-// TakeWorker returns the next worker in rotation that reaches the endpoint and can take a task. One must exist.
-func (endpoint *Endpoint) TakeWorker(isPrefetch bool) *Worker {
-	if next := endpoint.pool.peekNext(isPrefetch); next.TakesBatches {
-		return next
-	}
-	return endpoint.pool.take(isPrefetch)
 }
 
 // GetLimits returns the read-only limits of the endpoint's controller.

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// FailureThreshold is the number of consecutive failures from which a step, a path or an endpoint is failing.
-	FailureThreshold = 3
 	// A Retry-After above maxSharedRetryAfter stops the other steps for one second per consecutive
 	// rejection, up to that limit. They then test whether it concerns them.
 	maxSharedRetryAfter = time.Minute
@@ -39,7 +37,7 @@ const (
 	ConditionHealthy Condition = iota
 	// ConditionSlow gets the calls that no healthy endpoint can take.
 	ConditionSlow
-	// ConditionDown, which is failing or unresponsive, gets only probes.
+	// ConditionDown, which is unresponsive or has an open breaker, gets only probes.
 	ConditionDown
 )
 
@@ -47,9 +45,10 @@ const (
 type health struct {
 	condition   Condition
 	ResponseGap ResponseGap
-	// Any response resets consecutiveFailureCount, and only a success resets rejectionCount.
-	consecutiveFailureCount, rejectionCount int
-	hasSucceeded                            bool
+	// Any success resets rejectionCount. Only that of a call that began after them resets rejections.
+	rejectionCount int
+	rejections     Breaker
+	hasSucceeded   bool
 	// meanLatency, in nanoseconds, leaves out idle steps. longestLatency is a decaying maximum.
 	meanLatency    numeric.RunningMean
 	longestLatency time.Duration
@@ -63,11 +62,6 @@ type health struct {
 
 // GetCondition returns the result of the latest CheckHealth of any table.
 func (health *health) GetCondition() Condition { return health.condition }
-
-// IsFailing reports whether the latest calls have all failed. Unlike the condition, it applies to a single endpoint.
-func (health *health) IsFailing() bool {
-	return health.consecutiveFailureCount >= FailureThreshold
-}
 
 // IsRejecting reports whether the latest responses were all rejections.
 func (health *health) IsRejecting() bool { return health.rejectionCount >= FailureThreshold }
@@ -88,15 +82,16 @@ func GetSharedRetryAfter(retryAfter time.Duration, rejectionCount int) time.Dura
 // answered one. With includesUntested, an endpoint that has yet to answer counts too.
 func (table *Table) HasWorkingRoute(includesUntested bool) bool {
 	return slices.ContainsFunc(table.routes, func(route Route) bool {
-		return (route.hasSucceeded || includesUntested) && !route.IsFailing() && !route.IsRejecting() &&
-			route.failures.count-route.failures.rejectionCount < FailureThreshold
+		return (route.hasSucceeded || includesUntested) && !route.IsRejecting() && !route.state.IsOpen
 	})
 }
 
 // HasAnsweredRoute is HasWorkingRoute from the outcomes of the run's own calls.
 func (table *Table) HasAnsweredRoute() bool {
 	return slices.ContainsFunc(table.routes, func(route Route) bool {
-		return route.limit.hasSucceeded && route.failures.count < FailureThreshold
+		state := route.state
+		return state.hasSucceeded && !state.IsOpen &&
+			(state.series.limitsCalls || state.FailureCount < FailureThreshold)
 	})
 }
 
@@ -120,18 +115,21 @@ func (health *health) observeOutcome(
 		if end.HasTimedOut {
 			health.ResponseGap.AbandonedCount++
 		}
-		health.consecutiveFailureCount++
-		return health.consecutiveFailureCount == FailureThreshold
+		return false
 	case pb.Outcome_OUTCOME_REJECTED:
 		health.rejectionCount++
+		health.rejections.AddFailure(now)
 	case pb.Outcome_OUTCOME_SUCCEEDED:
 		health.rejectionCount, health.hasSucceeded = 0, true
+		if end.StartTime >= health.rejections.FirstTime {
+			health.rejections = Breaker{}
+		}
 		if end.IsStartTimeKnown {
 			health.lastAnsweredID = max(health.lastAnsweredID, callID)
 			health.addLatency(now-end.StartTime, modelLatency)
 		}
 	}
-	health.ResponseGap, health.consecutiveFailureCount = ResponseGap{StartTime: now}, 0
+	health.ResponseGap = ResponseGap{StartTime: now}
 	return health.condition == ConditionDown
 }
 
@@ -172,15 +170,14 @@ func (table *Table) CheckHealth(now, typicalLatency, nextMoveTime time.Duration)
 	table.hasSaturatedRoute = slices.ContainsFunc(table.routes, Route.IsSaturated)
 	for _, route := range table.routes {
 		route.rejoinSharedPoolIfHealthy()
-		route.failures.isAvoided = route.failures.isAvoided && len(table.routes) > 1
+		route.state.isAvoided = route.state.isAvoided && len(table.routes) > 1
 	}
 	if len(table.routes) < 2 {
 		return
 	}
 	for _, route := range table.routes {
-		wasHealthy := route.GetCondition() == ConditionHealthy
+		wasHealthy := route.condition == ConditionHealthy
 		route.condition = route.getCondition(now, typicalLatency)
-		route.failures.isUnavailable = route.failures.showsUnavailable(now, typicalLatency)
 		if time.Duration(route.meanModelLatency.Value) <= max(slowLatencyRatio*typicalLatency, minSlowLatency) {
 			route.fastModelTime = now
 		}
@@ -204,13 +201,9 @@ func (table *Table) compareRoutes(now time.Duration) {
 		if !hasFastRoute && route.IsWorking() {
 			route.condition = ConditionHealthy
 		}
-		failures, wasAvoided := route.failures, route.IsAvoided()
-		failures.isAvoided = failures.isUnavailable && table.hasHealthyRoute
-		if failures.isAvoided && !wasAvoided {
-			failures.avoidTime = now
-			route.scheduleProbe(now)
-		}
-		if route.GetCondition() != ConditionHealthy && now >= route.nextProbeTime {
+		route.state.isAvoided = route.state.IsOpen && table.hasHealthyRoute
+		if route.GetCondition() != ConditionHealthy &&
+			now >= max(route.nextProbeTime, route.state.series.nextProbeTime) {
 			table.dueProbes = append(table.dueProbes, route)
 		}
 	}
@@ -235,7 +228,7 @@ func (endpoint *Endpoint) getCondition(now, typicalLatency time.Duration) Condit
 		slowLatency = recoveredLatencyRatio * typicalLatency
 	}
 	switch {
-	case isUnresponsive || endpoint.IsFailing():
+	case isUnresponsive:
 		return ConditionDown
 	case endpoint.meanLatency.SampleCount >= minLatencySamples && expectedLatency > max(slowLatency, minSlowLatency):
 		return ConditionSlow
@@ -247,23 +240,18 @@ func (endpoint *Endpoint) getCondition(now, typicalLatency time.Duration) Condit
 // scheduleProbe backs off exponentially, since the interval is the time for which the endpoint has been down.
 func (route Route) scheduleProbe(now time.Duration) {
 	interval := 2 * time.Duration(route.meanLatency.Value)
-	if route.GetCondition() == ConditionDown {
+	if route.condition == ConditionDown {
 		interval, _ = route.ResponseGap.measure(now, route.RunningCount)
-		excessCount := min(max(0, max(route.consecutiveFailureCount, route.failures.count)-FailureThreshold), 4)
-		interval = max(interval/2, minProbeInterval<<excessCount)
+		interval /= 2
 	}
-	probeTime := &route.nextProbeTime
-	if route.condition == ConditionHealthy { // Each run probes for itself.
-		probeTime = &route.failures.minProbeTime
+	if route.condition != ConditionHealthy { // Otherwise the breaker of each run times its probes.
+		route.nextProbeTime = now + min(max(interval, minProbeInterval), maxProbeInterval)
 	}
-	*probeTime = now + min(max(interval, minProbeInterval), maxProbeInterval)
 }
 
 // findProbe returns the index in dueProbes of an endpoint that can start a call, or -1.
 func (table *Table) findProbe(now time.Duration, isPrefetch bool) int {
-	return slices.IndexFunc(table.dueProbes, func(due Route) bool {
-		return now >= due.failures.minProbeTime && due.CanStartCall(now, isPrefetch)
-	})
+	return slices.IndexFunc(table.dueProbes, func(due Route) bool { return due.CanStartCall(now, isPrefetch) })
 }
 
 // HasDueProbe reports whether TakeProbe would return a slot.

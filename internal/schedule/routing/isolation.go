@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
 )
 
@@ -26,15 +25,7 @@ const (
 	minIsolationGain = 1.25
 )
 
-// runLimit is the state of that rule for one route.
-type runLimit struct {
-	failureScore float64
-	hasSucceeded bool
-	// isolation may be nil.
-	isolation *Isolation
-}
-
-// isolationBackoff is its state for one endpoint.
+// isolationBackoff is the state of that rule for one endpoint.
 type isolationBackoff struct{ duration, endTime time.Duration }
 
 // isolationMeter measures an endpoint's successes since an isolation last began or was refuted.
@@ -76,32 +67,22 @@ func (isolation *Isolation) admitsCall(now time.Duration, isPrefetch bool) bool 
 	return !isPrefetch && limits.AdmitsCall(now, isolation.RunningCount)
 }
 
-// FindIsolation returns that of the table's run at endpoint, or nil.
-func (table *Table) FindIsolation(endpoint *Endpoint) *Isolation {
-	if route, ok := table.FindRoute(endpoint); ok {
-		return route.limit.isolation
-	}
-	return nil
+// GetIsolation returns nil unless the route is isolated.
+func (route Route) GetIsolation() *Isolation { return route.state.isolation }
+
+// CountLoadFailure follows a rejection or an error that no step or path explains.
+func (route Route) CountLoadFailure() {
+	route.state.failureScore = min(route.state.failureScore+1, maxFailureScore)
 }
 
-func (limit *runLimit) observeOutcome(outcome pb.Outcome) {
-	switch outcome {
-	case pb.Outcome_OUTCOME_SUCCEEDED:
-		limit.failureScore, limit.hasSucceeded = max(0, limit.failureScore-scorePerSuccess), true
-	case pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED:
-		limit.failureScore = min(limit.failureScore+1, maxFailureScore)
-	default:
-	}
-}
-
-func (route Route) hasFrequentFailures() bool { return route.limit.failureScore > minFailingScore }
+func (route Route) hasFrequentFailures() bool { return route.state.failureScore > minFailingScore }
 
 // CheckIsolations begins and ends isolations. hasReadySteps has the table of each running run.
 func CheckIsolations(now time.Duration, hasReadySteps map[*Table]bool) {
 	routesByEndpoint := map[*Endpoint][]Route{}
 	for table := range hasReadySteps {
 		for _, route := range table.routes {
-			if route.hasFrequentFailures() || route.limit.isolation != nil {
+			if route.hasFrequentFailures() || route.state.isolation != nil {
 				routesByEndpoint[route.Endpoint] = nil
 			}
 		}
@@ -116,8 +97,8 @@ func CheckIsolations(now time.Duration, hasReadySteps map[*Table]bool) {
 	for endpoint, routes := range routesByEndpoint {
 		endpoint.endIsolations(now, routes)
 		isDelayed := func(route Route) bool {
-			return hasReadySteps[route.table] && route.limit.hasSucceeded && route.failures.count == 0 &&
-				route.limit.isolation == nil && !route.hasFrequentFailures()
+			return hasReadySteps[route.table] && route.state.hasSucceeded && route.state.FailureCount == 0 &&
+				route.state.isolation == nil && !route.hasFrequentFailures()
 		}
 		if endpoint.limits.IsThrottled() && now >= endpoint.backoff.endTime && slices.ContainsFunc(routes, isDelayed) {
 			endpoint.beginIsolations(now, routes)
@@ -127,9 +108,9 @@ func CheckIsolations(now time.Duration, hasReadySteps map[*Table]bool) {
 
 func (endpoint *Endpoint) beginIsolations(now time.Duration, routes []Route) {
 	for _, route := range routes {
-		if route.limit.isolation == nil && route.hasFrequentFailures() && !endpoint.IsRejecting() {
-			route.limit.isolation = &Isolation{Controller: route.table.cluster.newController(nil)}
-			route.limit.isolation.FixConcurrency(math.MaxInt32) // The endpoint's window covers all runs.
+		if route.state.isolation == nil && route.hasFrequentFailures() && !endpoint.IsRejecting() {
+			route.state.isolation = &Isolation{Controller: route.table.cluster.newController(nil)}
+			route.state.isolation.FixConcurrency(math.MaxInt32) // The endpoint's window covers all runs.
 			endpoint.meter.observeIsolation(now)
 			endpoint.UpdateController(func(controller admission.Controller) { controller.DiscardFailures(now) })
 		}
@@ -138,14 +119,14 @@ func (endpoint *Endpoint) beginIsolations(now time.Duration, routes []Route) {
 
 func (endpoint *Endpoint) endIsolations(now time.Duration, routes []Route) {
 	isRefuted := !slices.ContainsFunc(routes, func(route Route) bool {
-		return route.limit.isolation == nil && !route.hasFrequentFailures()
+		return route.state.isolation == nil && !route.hasFrequentFailures()
 	})
 	if isRefuted && len(routes) > 1 && endpoint.meter.showsGain(now) {
 		endpoint.backoff.duration = 0
 		isRefuted = now-endpoint.meter.startTime >= maxIsolationBackoff
 	}
 	for _, route := range routes {
-		if route.limit.isolation == nil {
+		if route.state.isolation == nil {
 			continue
 		}
 		if backoff := &endpoint.backoff; isRefuted && now >= backoff.endTime && len(routes) > 1 {
@@ -153,9 +134,9 @@ func (endpoint *Endpoint) endIsolations(now time.Duration, routes []Route) {
 			backoff.endTime = now + backoff.duration
 			endpoint.meter = isolationMeter{startTime: now, isRefuted: true}
 		}
-		limits := route.limit.isolation.GetLimits()
-		if isRefuted || route.limit.failureScore == 0 && !limits.IsThrottled() {
-			route.limit.isolation = nil
+		limits := route.state.isolation.GetLimits()
+		if isRefuted || route.state.failureScore == 0 && !limits.IsThrottled() {
+			route.state.isolation = nil
 		}
 	}
 }

@@ -9,20 +9,18 @@ import (
 // other workers.
 type path struct {
 	worker *Worker
-	// failureCount counts the failures since the latest success.
-	failureCount int
-	// suspensionEndTime is 0 unless the path is suspended, and then it gets no call.
-	suspensionEndTime time.Duration
+	// Breaker.RetryTime is 0 unless the path is suspended, and then it gets no call.
+	Breaker
 	// These say whether the path has an entry in the lists of its workerPool.
 	isPooled, isPooledAsFull bool
 }
 
 // isHealthy is true for nil, a path that has never failed.
 func (path *path) isHealthy() bool {
-	return path == nil || path.failureCount == 0 && path.suspensionEndTime == 0
+	return path == nil || path.Breaker == Breaker{}
 }
 
-func (path *path) isAvailable() bool { return path.suspensionEndTime == 0 && path.worker.isAvailable() }
+func (path *path) isAvailable() bool { return path.RetryTime == 0 && path.worker.isAvailable() }
 
 func (path *path) canPrefetch() bool { return path.isHealthy() && path.worker.canPrefetch() }
 
@@ -82,68 +80,41 @@ func (endpoint *Endpoint) rejoinSharedPool() {
 	}
 }
 
-// ResetPaths forgets the failures of all paths and routes. Each degraded endpoint of a paused run would slow the
-// other runs.
-func (table *Table) ResetPaths() {
+// CloseBreakers closes those of all paths and routes. Each degraded endpoint of a paused run would slow the other runs.
+func (table *Table) CloseBreakers() {
 	for _, route := range table.routes {
-		*route.failures = routeFailures{}
+		route.closeBreaker()
 		route.rejoinSharedPool()
 	}
 }
 
 // CanUseWorker reports whether worker, which may be nil, accepts tasks and has a healthy path to the endpoint.
 func (endpoint *Endpoint) CanUseWorker(worker *Worker) bool {
-	return endpoint.CanTryWorker(worker) && endpoint.paths[worker].isHealthy()
+	return worker.AcceptsTasks() && endpoint.IsReachableFrom(worker) && endpoint.paths[worker].isHealthy()
 }
 
-// CanTryWorker is CanUseWorker whatever the path's earlier failures, whose cause may have ended.
-func (endpoint *Endpoint) CanTryWorker(worker *Worker) bool {
-	return worker.AcceptsTasks() && endpoint.IsReachableFrom(worker)
+// GetPathBreaker returns the breaker of the worker's path. The caller counts a failure in it, or opens it.
+func (endpoint *Endpoint) GetPathBreaker(worker *Worker) *Breaker {
+	return &endpoint.ensurePath(worker).Breaker
 }
 
-// HasFailedPath reports whether any path has recently been unhealthy.
-func (endpoint *Endpoint) HasFailedPath() bool { return endpoint.paths != nil }
-
-// CountPathFailure returns the number of consecutive failures of the worker's path, including this one.
-func (endpoint *Endpoint) CountPathFailure(worker *Worker) int {
-	failed := endpoint.ensurePath(worker)
-	failed.failureCount++
-	return failed.failureCount
-}
-
-// HasWorkingPath reports whether the worker takes tasks, and its path is neither failing nor suspended.
+// HasWorkingPath reports whether the worker takes tasks, and the breaker of its path is closed.
 func (endpoint *Endpoint) HasWorkingPath(worker *Worker) bool {
 	path := endpoint.paths[worker]
-	return worker.SlotCount > 0 && endpoint.IsReachableFrom(worker) &&
-		(path == nil || path.failureCount < FailureThreshold && path.suspensionEndTime == 0)
+	return worker.SlotCount > 0 && endpoint.IsReachableFrom(worker) && (path == nil || !path.IsOpen)
 }
 
-// ResetPath makes the worker's path healthy. It precedes ObserveEnd for a success, and the caller then offers the
-// worker. If both the path and the endpoint were failing, the endpoint was the cause, so all paths become healthy.
-func (endpoint *Endpoint) ResetPath(worker *Worker) {
-	switch path := endpoint.paths[worker]; {
-	case path == nil:
-	case path.failureCount >= FailureThreshold && endpoint.IsFailing(), path.failureCount > 0 && endpoint.IsRejecting():
-		endpoint.rejoinSharedPool()
-	default:
-		path.failureCount, path.suspensionEndTime = 0, 0
+// closePath closes the breaker of the worker's path. The caller then offers the worker.
+func (endpoint *Endpoint) closePath(worker *Worker) {
+	if path := endpoint.paths[worker]; path != nil {
+		path.Breaker = Breaker{}
 	}
 }
 
-// SuspendPath returns false if the worker's path is already suspended. Otherwise, call ResumePath at endTime.
-func (endpoint *Endpoint) SuspendPath(worker *Worker, endTime time.Duration) bool {
-	suspended := endpoint.ensurePath(worker)
-	if suspended.suspensionEndTime != 0 {
-		return false
-	}
-	suspended.suspensionEndTime = endTime
-	return true
-}
-
-// ResumePath ends the suspension until endTime, unless the path has been reset since.
-func (endpoint *Endpoint) ResumePath(worker *Worker, endTime time.Duration) {
-	if path := endpoint.paths[worker]; path != nil && path.suspensionEndTime == endTime {
-		path.suspensionEndTime = 0
+// ResumePath ends the suspension until retryTime, unless the breaker has changed since. It stays open.
+func (endpoint *Endpoint) ResumePath(worker *Worker, retryTime time.Duration) {
+	if path := endpoint.paths[worker]; path != nil && path.RetryTime == retryTime {
+		path.RetryTime = 0
 		endpoint.pool.add(path)
 	}
 }

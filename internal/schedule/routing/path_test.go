@@ -58,16 +58,16 @@ func TestPeekWorker_MatchesAScanOfAllPaths(t *testing.T) {
 				worker.BusySlotCount = max(0, worker.BusySlotCount-1)
 				cluster.OfferWorker(worker)
 			case "fail":
-				route.CountPathFailure(worker)
+				route.GetPathBreaker(worker).AddFailure(0)
 				isFailing[key] = true
 			case "suspend":
-				route.SuspendPath(worker, 1)
-				isSuspended[key] = true
+				route.GetPathBreaker(worker).Open(1)
+				isFailing[key], isSuspended[key] = true, true
 			case "resume":
 				route.ResumePath(worker, 1)
 				isSuspended[key] = false
 			case "succeed":
-				route.ResetPath(worker)
+				route.closePath(worker)
 				cluster.OfferWorker(worker)
 				isFailing[key], isSuspended[key] = false, false
 			case "check":
@@ -92,7 +92,7 @@ func TestPeekWorker_MatchesAScanOfAllPaths(t *testing.T) {
 func TestCluster_ForgetsUnusedEndpoints(t *testing.T) {
 	cluster, table, workers := buildCluster([]string{"http://a.invalid", "http://localhost"}, "a", "b")
 	require.Len(t, cluster.endpoints, 3)
-	table.routes[0].CountPathFailure(workers[0])
+	table.routes[0].GetPathBreaker(workers[0]).AddFailure(0)
 	workers[1].SlotCount = 0
 	cluster.RemoveWorker(workers[1])
 	cluster.RemoveMachineIfEmpty(workers[1])

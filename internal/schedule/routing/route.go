@@ -9,11 +9,12 @@ import (
 // Route is one of a table's endpoints.
 type Route struct {
 	*Endpoint
-	table    *Table
-	failures *routeFailures
-	limit    *runLimit
+	table *Table
+	state *routeState
 	// URLIndex is an index of Model.Urls.
 	URLIndex int32
+	// URLHash covers the URL and the model's name, and is equal in all dispatchers.
+	URLHash uint64
 }
 
 // Placement says where a call runs.
@@ -37,12 +38,18 @@ func (route Route) IsHealthy() bool {
 
 // CanStartCall is IsOpen whatever the route's condition.
 func (route Route) CanStartCall(now time.Duration, isPrefetch bool) bool {
-	return route.canStartCall(now, isPrefetch) && route.limit.isolation.admitsCall(now, isPrefetch)
+	return route.canStartCall(now, isPrefetch) && route.admitsCall(now, isPrefetch)
+}
+
+// admitsCall covers the limits of the run. A probe must start at a known time.
+func (route Route) admitsCall(now time.Duration, isPrefetch bool) bool {
+	state := route.state
+	return state.Admits(now) && (!isPrefetch || !state.IsOpen) && state.isolation.admitsCall(now, isPrefetch)
 }
 
 // IsOpen reports whether a call can start now on a free slot, or with isPrefetch, as a waiting task.
 func (route Route) IsOpen(now time.Duration, isPrefetch bool) bool {
-	return route.CanStartCall(now, isPrefetch) && now >= route.failures.banEndTime &&
+	return route.CanStartCall(now, isPrefetch) &&
 		(route.IsHealthy() || route.GetCondition() == ConditionSlow && !isPrefetch && !route.hasBetterRoute(now))
 }
 
@@ -51,6 +58,14 @@ func (slow Route) hasBetterRoute(now time.Duration) bool {
 		return other.GetCondition() == ConditionHealthy && other.CanStartCall(now, false) &&
 			(!other.IsSaturated() || other.CallCount <= slow.CallCount)
 	})
+}
+
+// TakeWorker returns the next worker in rotation that reaches the endpoint and can take a task. One must exist.
+func (route Route) TakeWorker(isPrefetch bool) *Worker {
+	if next := route.pool.peekNext(isPrefetch); next.TakesBatches && !route.state.IsOpen {
+		return next
+	}
+	return route.pool.take(isPrefetch)
 }
 
 // IsUsable reports whether the route is both healthy and open.

@@ -8,6 +8,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
+	"outstep/internal/world"
 )
 
 // Table has the routes of one run: one for each URL, and for a loopback URL one on each machine.
@@ -90,9 +91,10 @@ func (table *Table) addRoutes(host *machine) {
 		cluster.endpoints[key].UpdateController(func(controller admission.Controller) {
 			controller.AssumeCapacity(float64(table.model.GetMaxConcurrentCalls()) / float64(len(urls)))
 		})
-		added := Route{cluster.endpoints[key], table, &routeFailures{}, &runLimit{}, int32(index)}
+		urlHash := world.ComputeDigest([]byte(address + " " + key.modelName))
+		added := Route{cluster.endpoints[key], table, &routeState{}, int32(index), urlHash}
 		if previous, ok := table.FindRoute(added.Endpoint); ok {
-			added.failures, added.limit = previous.failures, previous.limit
+			added.state = previous.state
 		}
 		table.routes = append(table.routes, added)
 		table.version++
@@ -190,7 +192,7 @@ func (table *Table) FindFullRoute(now time.Duration) (best Route, ok bool) {
 		limits := &candidate.limits
 		if float64(candidate.RunningCount) >= limits.MaxRunningCount && !limits.IsFixed &&
 			now >= limits.NextStartTime && candidate.IsHealthy() && candidate.pool.peek() != nil &&
-			candidate.limit.isolation.admitsCall(now, false) && (!ok || candidate.CallCount < best.CallCount) {
+			candidate.admitsCall(now, false) && (!ok || candidate.CallCount < best.CallCount) {
 			best, ok = candidate, true
 		}
 	}

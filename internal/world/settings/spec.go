@@ -96,6 +96,9 @@ func validateTimeouts(model *pb.Model) error {
 	if timeout := model.GetRetryTimeout().AsDuration(); timeout < 0 {
 		return NewKeyError("model.retry_timeout", "must not be negative, got %v", timeout)
 	}
+	if count := model.GetMaxSkippedSteps(); count < 0 {
+		return NewKeyError("model.max_skipped_steps", "must not be negative, got %d", count)
+	}
 	return nil
 }
 

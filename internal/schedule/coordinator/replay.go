@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/dispatch"
+	"outstep/internal/world"
+)
+
+// numbersPerKeptState is that of pb.KeptInput.States.
+const numbersPerKeptState = 4
+
+// keepInput writes the task's input to its KeptInput.
+func (task *Task) keepInput() {
+	kept, neighbors := task.KeptInput, task.Neighbors
+	if task.NeedsCompletion() {
+		neighbors = task.list.AppendNeighbors(nil, task.publics.findValue)
+	}
+	kept.PrivateStep, kept.Ids = int32(task.Private.Step), task.InputIDs
+	for _, seen := range slices.Concat([]world.Neighbor{{Agent: task.Agent, State: task.State}}, neighbors) {
+		kept.States = append(kept.States, int32(seen.Agent), seen.Position.X, seen.Position.Y, int32(seen.Public.Step))
+	}
+	remote := task.Remote
+	if remote == nil {
+		return
+	}
+	kept.Remote = &pb.KeptRemoteInput{
+		Attributes: bytes.Clone(remote.Attributes), HasLookahead: remote.HasLookahead,
+		Totals: bytes.Clone(remote.Totals), TotalsStep: int32(remote.TotalsStep),
+	}
+	if remote.IsInboxOmitted {
+		kept.Remote.InboxCursor = pb.NewMailboxKey(task.Agent, remote.InboxCursor)
+	} else if len(remote.Inbox) > 0 {
+		kept.Remote.InboxCursor = pb.NewMailboxKey(task.Agent, remote.Inbox[0].MessageKey)
+	}
+}
+
+func (core *Core) buildReplay(run *activeRun, start *dispatch.Start) Task {
+	kept := start.KeptInput
+	task := Task{
+		Start: *start, Session: core.workerSessions[start.Worker].id, Description: run.description,
+		Generation: run.load.generation.GetId(), IDs: run.load.ids,
+		Private: world.Value{Step: world.Step(kept.GetPrivateStep())},
+	}
+	if len(kept.GetIds()) > 0 {
+		task.IDs, task.InputIDs = nil, kept.GetIds()
+	}
+	for numbers := range slices.Chunk(kept.GetStates(), numbersPerKeptState) {
+		state := world.State{
+			Position: world.Position{X: numbers[1], Y: numbers[2]}, Public: &world.Value{Step: world.Step(numbers[3])},
+		}
+		if task.State.Public == nil {
+			task.State = state
+		} else {
+			task.Neighbors = append(task.Neighbors, world.Neighbor{Agent: world.AgentIndex(numbers[0]), State: state})
+		}
+	}
+	if remote := kept.GetRemote(); remote != nil {
+		task.Remote = &world.RemoteInput{
+			Attributes: remote.GetAttributes(), HasLookahead: remote.GetHasLookahead(),
+			Totals: remote.GetTotals(), TotalsStep: world.Step(remote.GetTotalsStep()),
+			IsInboxOmitted: remote.GetInboxCursor() != nil, InboxCursor: remote.GetInboxCursor().GetMessageKey(),
+		}
+	}
+	return task
+}

@@ -1,0 +1,68 @@
+# Circuit breakers and skipped steps
+
+## The problem
+
+Three things stopped a run that nobody watched. A gateway's 401, 404 or 424 paused it within 5 s. An outage of immediate 502s got a call
+for every free slot and backoff, which spent the budget. And one step that always failed paused the whole town, also after `resume`.
+
+The rules of [failure-attribution](failure-attribution.md) tried to prove the cause of each failure before acting, separately for each
+status. Seven expected-to-fail tests showed an outage, a worker or a URL that was taken for a step.
+
+## The design
+
+[The internals page](../docs/internals/failures.md) has the rules. Reactions that a success undoes use one breaker type and need no proof.
+The proof for a skip or a pause is one rule for every status.
+
+| Case, in virtual time | Result |
+| --- | --- |
+| 20 s of immediate 401, 429, 502 or refused connections, where 5,178 calls are usual | 12, 23, 12 and 11 calls |
+| Eight kinds of outage, for 3 minutes, with and without a failover | No pause or skip; over 90% of the rate from 8 s after the end |
+| One or three backends of four, one or three workers of four, one URL, one path, or periodic outages; 192 cases | No healthy step is skipped |
+| The seven tests above | They pass. |
+
+## Options
+
+**When a route opens.** Three failures in a row is wrong for a burst. If a crowd starts 1,000 calls and a quarter fails at once, 250 failures
+precede the first success. Waiting until no later call is pending, as the old rule for `Retry-After` did, never ends while failed calls are
+replaced. So the series must be dense in the order of starts, and longer than the recent share of failures explains. Both alternatives
+were rejected on paper.
+
+**When it closes.** Waiting for the probe's response would cost one latency, up to minutes, after each false opening. A probe that has
+outlasted the failures closes it instead.
+
+**Whose witness.** A success at the same endpoint is not enough. A worker with a wrong proxy always has a free slot, so it gets every retry
+of a step while the others succeed. The witness must have used the same worker.
+
+**Where a replay comes from.** After a restart, all agents may already wait for the failing step, and no process has an earlier request.
+That is the usual case after a user raises the limit. Rebuilding the request from a snapshot needs the whole lockstep machinery in the
+coordinator. Keeping it on workers does not survive `outstep run`. Sending another agent's next step without its neighbors would be a request
+that lockstep never makes. The ledger keeps references instead, at 4 numbers for each neighbor.
+
+## What failed
+
+- A step waited for its witness at a fixed interval. Under a fault of 400 ms in every 700 ms, each replay then fell between two faults and
+  each attempt within one, and healthy steps were skipped in 2 of 192 cases. The interval is now random.
+- The end of an outage reset all own failures. With half of the agents failing, false outages recurred, and the run made 65,680 calls
+  in 10 minutes without a pause. An outage can cause only one own failure, so it now takes back one.
+- Steps without a witness retried after their backoff. 1,000 failing steps then made up to 126 attempts each. They now wait for one.
+- A retry counted as its step's fault once any later call had succeeded. Retries go first, so under a quota they hid all rejections from
+  admission control: one backend of the sweep went from 0.07 to 5.7 rejections a call. Only five steps may be explained between two successes.
+- A replay that looked cached stopped replays for 70 s. The simulation's prefix cache, which is 100 times as fast, then stalled runs.
+  The delay now doubles from 50 ms, and the test is dropped for a step whose body the service has answered.
+- With several URLs, a step left its `Retry-After` after 1 s. On 400 backends, misses of the share fell from 28 to 15, but those of the failures rose
+  from 56 to 62. It now leaves only for an endpoint that is not throttled.
+
+## Costs
+
+A step that fails in a stalled crowd takes about 17 attempts and 12 replays, where the pause took 5 attempts. If half of 2,000 agents
+get invalid responses at one step, the pause takes up to 41 attempts at each instead of 5. Without a skip left, p is capped at 0.3 for
+invalid responses, which bounds that.
+
+A gateway that caches by body, or refuses replays, leaves a step with errors or rejections without a witness. The old rule paused such a
+run in some cases, and in others paused it for an outage.
+
+## Size
+
+The aim was two thirds of the code, and it was missed. The files of attribution, retries, replays, hangs and endpoint health in `dispatch` and `routing` had
+2,960 lines, and have about 2,900 with skipping and the saved replay. `refusals.go`, `ban.go`, `firstattempts.go` and `routefailures.go` are gone.
+About 1,000 lines for hung calls, slow endpoints, worker pools and isolation were not redesigned.
