@@ -11,11 +11,8 @@ import (
 // checkEqualContent requires each replica to match its digests, and without relying on those, to equal its leader.
 func (s *Simulation) checkEqualContent() {
 	for _, r := range s.listReplicas() {
-		for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
-			var err error
-			if cursor, _, err = r.machine.VerifyContent(cursor, 16<<10); err != nil {
-				fail("wrong digest: node %d in shard %d: %w", r.node, r.shard, err)
-			}
+		if err := r.machine.verifyContent(); err != nil {
+			fail("wrong digest: node %d in shard %d: %w", r.node, r.shard, err)
 		}
 		if leader := s.findLeader(r.shard); leader != nil && leader != r {
 			if !maps.Equal(leader.machine.readSharedKeys(r.machine), r.machine.readSharedKeys(leader.machine)) {

@@ -59,10 +59,7 @@ func isDamaged(log *raftlog.Log) bool {
 	return cause != nil
 }
 
-func hasLossMarker(fs vfs.FS, directory string) bool {
-	_, err := fs.Stat(directory + lossMarker)
-	return err == nil
-}
+func hasLossMarker(fs vfs.FS, directory string) bool { return hasFile(fs, directory+lossMarker) }
 
 // hasLostData reports whether a running or stopped server needs its peers to complete its replica of shard.
 func (s *Simulation) hasLostData(server *server, shard int) (hasLost bool) {
@@ -70,7 +67,8 @@ func (s *Simulation) hasLostData(server *server, shard int) (hasLost bool) {
 		return false
 	}
 	s.visitLog(server, shard, func(log *raftlog.Log) {
-		hasLost = isDamaged(log) || hasLossMarker(server.disk.shards[shard], getStatePath(log.GetState().StateNumber))
+		fs, directory := server.disk.shards[shard], getStatePath(log.GetState().StateNumber)
+		hasLost = isDamaged(log) || hasLossMarker(fs, directory) || hasFile(fs, directory+missingKeyMarker)
 	})
 	r := server.getReplica(shard)
 	return hasLost || r != nil && r.machine.isHalted || s.isRolledBack(server, shard)

@@ -19,6 +19,9 @@ func (s *Simulation) injectDiskFaults() {
 	if s.hasCorruption {
 		faults = append(faults, slices.Repeat(corruptionFaults, len(faults)/len(corruptionFaults))...)
 	}
+	if s.hasMissingKeys {
+		faults = append(faults, slices.Repeat(missingKeyFaults, len(faults))...)
+	}
 	s.injectFaults(membershipFaultDuration, faults, func() *server {
 		if s.drawBool(0.15) {
 			return s.interruptElection()

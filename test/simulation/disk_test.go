@@ -18,3 +18,8 @@ func TestSeedsWithCorruption(t *testing.T) {
 	events := append([]string{"log entry from a peer", "log continued from its store"}, diskEvents...)
 	runSeeds(t, firstCorruptionSeed+*firstSeed, *diskSeedCount, corruptionFaults, events)
 }
+
+func TestSeedsWithMissingKeys(t *testing.T) {
+	events := append([]string{repairedKeyEvent, copiedLossEvent, haltForKeyEvent}, diskEvents...)
+	runSeeds(t, firstMissingKeySeed+*firstSeed, *diskSeedCount, missingKeyFaults, events)
+}

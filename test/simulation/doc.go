@@ -19,6 +19,7 @@
 //	5,000,000,000  frequent disk faults                        DiskFaults          -disk-seed-count
 //	6,000,000,000  corrupt logs and record stores              Corruption          -disk-seed-count
 //	7,000,000,000  remote effects, to one of the kinds above   RemoteEffects       -remote-seed-count
+//	9,000,000,000  missing keys, to the corrupt stores         MissingKeys         -disk-seed-count
 //
 // A seed with remote effects draws some of: rooms, follows, a lookahead, messages, overflowing inboxes, counters,
 // fast paths and resubmitted param_changes. Its runs may begin with the periods, messages and totals of a fork.

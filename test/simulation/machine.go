@@ -18,10 +18,15 @@ type machine struct {
 	// A halted machine applies nothing more. Until repairTime, a machine is damaged but in use.
 	isHalted   bool
 	repairTime time.Duration
+	// isRepairable marks a halt for a missing key. After its repair, the machine continues as its own checkpoint.
+	isRepairable bool
 }
 
 func (r *replica) openMachine(stateNumber uint64) *machine {
-	directory := getStatePath(stateNumber)
+	return r.openDirectory(getStatePath(stateNumber))
+}
+
+func (r *replica) openDirectory(directory string) *machine {
 	opened := &machine{directory: directory, Store: must(store.Open(store.Config{
 		Directory: directory, FS: r.fs, Shard: r.shard, ShardCount: r.shardCount, Resources: resources,
 	}))}

@@ -177,6 +177,8 @@ func runSeedForBug(bugName string, index uint64) (Result, error) {
 		return runVolumeSeed(index)
 	case "corruption":
 		return Run(firstCorruptionSeed+index, nil)
+	case "missing keys":
+		return Run(firstMissingKeySeed+index, nil)
 	case "remote":
 		return Run(firstRemoteSeed+index, nil)
 	case "regions":

@@ -9,6 +9,18 @@ type plantedBug struct{ name, file, original, replacement, violation string }
 var plantedBugs = slices.Concat(plantedCoreBugs, plantedRemoteBugs)
 
 var plantedCoreBugs = []plantedBug{
+	{
+		"missing keys: unverified inbox", "storage/store/messages.go",
+		"reader.run.rewindGeneration, ranges...)", "reader.run.rewindGeneration, ranges[:0]...)", "wrong inbox",
+	},
+	{
+		"missing keys: unverified clocks", "storage/store/runcache.go",
+		"+1, progress)); err != nil {", "+1, progress)); err != nil && false {", "wrong progress",
+	},
+	{
+		"missing keys: repair without the digest", "storage/store/bucketrepair.go",
+		"verified.requiresDigests = repair.state.hasDigest", "", "",
+	},
 	{"skipped fsync", "storage/raftlog/raftlog.go", "file.SyncData()", "error(nil)", ""},
 	{
 		"acknowledgment before fsync", "storage/consensus/writer.go",

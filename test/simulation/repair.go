@@ -44,17 +44,20 @@ func (r *replica) haltMachine() {
 	r.machine.closeFeeds()
 }
 
-func (r *replica) isMachineDamaged() bool { return r.machine.isHalted || r.now < r.machine.repairTime }
+func (r *replica) isMachineDamaged() bool {
+	return r.machine.isHalted || r.now < r.machine.repairTime || r.machine.GetDamage() != nil
+}
 
-func (r *replica) isDamaged() bool { return r.isMachineDamaged() || isDamaged(r.log) }
+func (r *replica) isDamaged() bool {
+	return r.isMachineDamaged() || isDamaged(r.log) || r.isUnverified()
+}
 
 func (r *replica) startRepairs() {
-	wasDamaged := false
 	pollDamage := func() {
-		if r.isDamaged() != wasDamaged {
-			wasDamaged = !wasDamaged
-			r.core.SetDamaged(wasDamaged)
+		if r.hasMissingKeys {
+			r.pollKeys()
 		}
+		r.reportDamage()
 		if index, cause := r.log.GetDamage(); cause != nil && r.drawBool(0.2) {
 			r.core.TruncateLog(index)
 		}
@@ -65,6 +68,13 @@ func (r *replica) startRepairs() {
 		r.handle(pollDamage)
 		return !r.isDead
 	})
+}
+
+func (r *replica) reportDamage() {
+	if r.isDamaged() != r.wasDamaged {
+		r.wasDamaged = !r.wasDamaged
+		r.core.SetDamaged(r.wasDamaged)
+	}
 }
 
 func (r *replica) reportLoss() {

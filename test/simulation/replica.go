@@ -23,6 +23,8 @@ type replica struct {
 	core        *consensus.Core
 	status      consensus.Status
 	isOutputDue bool
+	// wasDamaged is what the core was last told.
+	wasDamaged bool
 
 	log              *raftlog.Log
 	savedRaftID      uint64
@@ -50,6 +52,9 @@ func (s *Simulation) startReplica(server *server, shard int) {
 		NodeID: server.id, Rebalance: shard != 0, BootID: max(1, s.random.Uint64()),
 		Limits: s.limits, Logger: s.logger.With("node", server.id, "shard", shard),
 		Log: log.GetContents(), AppliedIndex: appliedIndex, Unlogged: unlogged,
+	}
+	if s.hasMissingKeys {
+		config.IsVerified = func() bool { return !r.mayLackKey() }
 	}
 	r.core, server.replicas[shard] = must(consensus.New(config)), r
 	if !s.hasMembershipChanges {
@@ -201,7 +206,9 @@ func (r *replica) applyEntries(committed []*raftpb.Entry) {
 			Index: entry.GetIndex(), Term: entry.GetTerm(), Data: consensus.GetCommand(entry),
 		}
 	}
-	check(r.machine.Apply(entries))
+	if !r.applyUnlessHalted(entries) {
+		return
+	}
 	if deletesRecords {
 		check(r.machine.ReclaimDisk())
 	}
@@ -224,6 +231,9 @@ func (r *replica) runTask(task consensus.Task) {
 		r.machine, r.fetched = r.fetched, r.machine
 	}
 	r.fetched.close()
+	if task.Kind == consensus.InstallCheckpoint && r.hasMissingKeys {
+		r.keepReplaced(r.fetched.directory)
+	}
 	check(r.fs.RemoveAll(r.fetched.directory))
 	r.fetched = nil
 }
@@ -233,12 +243,15 @@ func (r *replica) fetchCheckpoint(fetch consensus.Fetch) {
 	var checkpoint *consensus.Checkpoint
 	r.reachStage(checkpointRequested, r.server)
 	r.useDisk(new(pipe), r.drawLogDuration(5*time.Millisecond, time.Second), func() {
-		if fetch.Source == 0 {
-			return
-		}
-		source, path := r.getServer(fetch.Source).getReplica(r.shard), getStatePath(fetch.StateNumber)
-		if source == nil || !r.isConnected(source.node, r.node) || source.isMachineDamaged() {
-			return
+		source, path := r, getStatePath(fetch.StateNumber)
+		if !r.machine.isRepairable || r.mayLackKey() || hasLossMarker(r.fs, r.machine.directory) {
+			if fetch.Source == 0 {
+				return
+			}
+			source = r.getServer(fetch.Source).getReplica(r.shard)
+			if source == nil || !r.isConnected(source.node, r.node) || source.isMachineDamaged() {
+				return
+			}
 		}
 		if source.server.diskGate.isHung {
 			r.fetchGate.isHung = true
@@ -252,10 +265,20 @@ func (r *replica) fetchCheckpoint(fetch consensus.Fetch) {
 		check(datadir.SyncDirectory(r.fs, "/"))
 		check(source.fs.RemoveAll(outgoingPath))
 		check(datadir.SyncDirectory(source.fs, "/"))
+		if r.hasMissingKeys {
+			r.markCopy(source, path)
+		}
 		r.fetched = r.openMachine(fetch.StateNumber)
 		checkpoint = &consensus.Checkpoint{AppliedIndex: r.fetched.GetAppliedIndex()}
 		checkpoint.SourceTerm, checkpoint.History = source.core.DescribeLog()
-	}, func() { r.fetchGate.runOperation(func() { r.core.HandleFetched(checkpoint) }) })
+	}, func() {
+		r.fetchGate.runOperation(func() {
+			if r.hasMissingKeys {
+				r.reportDamage()
+			}
+			r.core.HandleFetched(checkpoint)
+		})
+	})
 }
 
 func (r *replica) observeStatus(status consensus.Status) {

@@ -173,6 +173,7 @@ func (s *Simulation) drawReplica(shard int) *replica {
 
 func (s *Simulation) areReplicasCurrent() bool {
 	return !slices.ContainsFunc(s.listReplicas(), func(r *replica) bool {
-		return !r.status.IsReady || r.isDamaged() || r.machine.GetAppliedIndex() < s.history[r.shard].getAppliedIndex()
+		return !r.status.IsReady || r.isDamaged() || r.mayLackKey() ||
+			r.machine.GetAppliedIndex() < s.history[r.shard].getAppliedIndex()
 	})
 }

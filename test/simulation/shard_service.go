@@ -12,6 +12,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/store"
 	"outstep/internal/world"
 )
@@ -39,7 +40,9 @@ func (r *replica) serveProposal(term uint64, command *pb.Command, respond func(e
 		return
 	}
 	if err := r.machine.ValidateCommand(command); err != nil {
-		check(r.findUnexpectedRefusal(command, err))
+		if !errors.Is(err, datadir.ErrCorrupt) || !r.mayLackKey() {
+			check(r.findUnexpectedRefusal(command, err))
+		}
 		respond(err)
 		return
 	}

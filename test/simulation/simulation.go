@@ -59,6 +59,8 @@ type Simulation struct {
 	backgroundWriteRate float64
 	// hasDiskFaults holds from firstDiskFaultSeed, and hasCorruption from firstCorruptionSeed.
 	hasDiskFaults, hasCorruption bool
+	// hasMissingKeys holds from firstMissingKeySeed.
+	hasMissingKeys bool
 	// counts has the number of times that each kind of fault and recovery occurred.
 	counts map[string]int
 
@@ -141,6 +143,12 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		}
 		options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}
 		s.logger = slog.New(slog.NewTextHandler(log, options))
+	}
+	if s.hasMissingKeys = seed >= firstMissingKeySeed; s.hasMissingKeys {
+		seed = seed - firstMissingKeySeed + firstCorruptionSeed
+		if s.hasRemoteEffects = s.drawBool(0.5); s.hasRemoteEffects {
+			s.drawRemoteSettings()
+		}
 	}
 	if seed >= firstRemoteSeed {
 		seed, s.hasRemoteEffects = getBaseSeed(seed), true

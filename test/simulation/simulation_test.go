@@ -161,7 +161,7 @@ func TestRun_IsDeterministic(t *testing.T) {
 	for offset := range *repeatedSeedCount {
 		for _, base := range []uint64{
 			0, firstIdleSeed, firstMembershipSeed, firstRegionSeed, firstDiskFaultSeed, firstCorruptionSeed,
-			firstRemoteSeed,
+			firstRemoteSeed, firstMissingKeySeed,
 		} {
 			seed := base + *firstSeed + offset
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
