@@ -1,58 +1,15 @@
 """Long memory, conversations and a shared object, without mutable state in the service."""
 
-import hashlib
-import json
-import os
-import tempfile
-from collections.abc import Iterator
-from pathlib import Path
 from typing import TypedDict
 
 from outstep_service import Request, Response, create_random, serve_steps
+from outstep_service.memory import MemoryStore
 
 WORLD_SIZE = 20  # as in porting.yaml
 WELL_ID = "well"
-EVENTS_PER_BLOB = 8
-BLOB_DIRECTORY = Path("blobs")
 
-
-# Long memory: immutable blobs, each named by its hash and linked to the previous one.
-
-
-class Memory(TypedDict):
-    recent: list[str]
-    archive: str | None  # the hash of a blob that holds an earlier Memory
-
-
-def store_blob(content: bytes) -> str:
-    """Return the hash of `content` once it is durable, so that no saved step can outlive it."""
-    name = hashlib.sha256(content).hexdigest()
-    with tempfile.NamedTemporaryFile(dir=BLOB_DIRECTORY, delete=False) as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    os.replace(file.name, BLOB_DIRECTORY / name)
-    directory = os.open(BLOB_DIRECTORY, os.O_RDONLY)
-    try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)
-    return name
-
-
-def append_events(memory: Memory, events: list[str]) -> Memory:
-    extended: Memory = {"recent": memory["recent"] + events, "archive": memory["archive"]}
-    if len(extended["recent"]) < EVENTS_PER_BLOB:
-        return extended
-    return {"recent": [], "archive": store_blob(json.dumps(extended).encode())}
-
-
-def iterate_events(memory: Memory) -> Iterator[str]:
-    """Yield every event, newest first."""
-    yield from reversed(memory["recent"])
-    while memory["archive"] is not None:
-        memory = json.loads((BLOB_DIRECTORY / memory["archive"]).read_bytes())
-        yield from reversed(memory["recent"])
+# Long memory: immutable files, each named by its hash. They are tiny here, so that there are some.
+MEMORIES = MemoryStore("blobs", chunk_bytes=300)
 
 
 # Conversations: a turn is part of the speaker's public state.
@@ -80,7 +37,8 @@ def choose_turn(request: Request, received: dict[str, str]) -> Turn | None:
     for speaker, text in received.items():
         if text.endswith("?"):
             return {"to": speaker, "step": request["step"], "text": "Pleased to meet you."}
-    known = {event.partition(":")[0] for event in iterate_events(request["agent"]["private"])}
+    events = MEMORIES.iterate_events(request["agent"]["private"])
+    known = {event.partition(":")[0] for event in events}
     for other in request["neighbors"]:
         if other["id"] != WELL_ID and other["id"] not in known:
             return {"to": other["id"], "step": request["step"], "text": "Have we met?"}
@@ -115,7 +73,7 @@ def step_resident(request: Request) -> Response:
     turn = choose_turn(request, received)
     response: Response = {
         "public": {"turn": turn or agent["public"].get("turn"), "claim": claim},
-        "private": append_events(agent["private"], events),
+        "private": MEMORIES.append_events(agent["private"], events),
         "output": events,
     }
     if not claim and not turn:  # a claimant or speaker stays in view
@@ -129,5 +87,4 @@ def step(request: Request) -> Response:
 
 
 if __name__ == "__main__":
-    BLOB_DIRECTORY.mkdir(mode=0o700, exist_ok=True)
     serve_steps(step)

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 from outstep_service._codec import decode_json
 
-from ._run import Record, Status
+from ._run import Record, Status, pause_collector
 
 if TYPE_CHECKING:
     import pandas
@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 _COLUMN_TYPES = {"id": "str", "step": "int64", "x": "int64", "y": "int64", "latency_us": "int64"}
 
 
+@pause_collector()
 def list_agents(agents: "pandas.DataFrame | Iterable[Mapping[str, Any]]") -> Iterable[object]:
     """Return one object for each row. A missing cell is null, and a named index is a column."""
     if not hasattr(agents, "columns"):
@@ -26,6 +27,7 @@ def list_agents(agents: "pandas.DataFrame | Iterable[Mapping[str, Any]]") -> Ite
     return rows
 
 
+@pause_collector()
 def build_frame(
     exports: Iterable[tuple[Status, bytes]], fields: Sequence[str] | None
 ) -> "pandas.DataFrame":

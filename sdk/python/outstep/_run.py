@@ -1,5 +1,7 @@
 """One run of a cluster."""
 
+import contextlib
+import gc
 import json
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal, TypedDict, cast
@@ -27,6 +29,18 @@ class Status(TypedDict):
     saved_steps: int
     usage: dict[str, float]
     service_versions: list[str]
+
+
+@contextlib.contextmanager
+def pause_collector() -> Iterator[None]:
+    """Decoded records have no cycles, yet the garbage collector would scan them repeatedly."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def format_selection_flags(
@@ -86,7 +100,10 @@ class Run:
         lines = self._connection.stream_lines(
             "export", "--follow", "--by-step", f"--steps={first_step}:", *flags, "--", self.id
         )
-        yield from (decode_json(line) for line in lines)
+        for line in lines:
+            with pause_collector():
+                records = decode_json(line)
+            yield records
 
     def _run_command(self, name: str, *flags: str) -> bytes:
         return self._connection.run_command(name, *flags, "--", self.id).stdout
