@@ -238,10 +238,20 @@ func TestMembership_ReplicaThatMissedItsRemovalRejoins(t *testing.T) {
 // Only node 4 has the last entries. It is down, the map no longer desires it, and no running replica knows of it.
 func TestMembership_FoundingWaitsForAVoterThatOnlyTheLostDiskKnew(t *testing.T) {
 	t.Parallel()
+	t.Run("empty disk", func(t *testing.T) { loseDiskThatKnewAVoter(t, false) })
+	t.Run("old copy that completes a majority", func(t *testing.T) { loseDiskThatKnewAVoter(t, true) })
+}
+
+func loseDiskThatKnewAVoter(t *testing.T, restoresCopy bool) {
 	counts := runMembershipScenario(t, 5, 1, func(s *Simulation) {
 		leader, holder := s.findLeader(0).server, s.getServer(4)
 		laggingID := leader.id%3 + 1
 		s.isDropped = func(message *pb.ReplicaMessage) bool { return message.To == laggingID || message.To == 5 }
+		var image disk
+		if restoresCopy {
+			s.runFor(time.Second)
+			image = leader.disk.copySynced()
+		}
 		s.decommissionServer(s.getServer(laggingID%3 + 1))
 		s.runFor(3 * time.Second)
 		s.decommissionServer(holder)
@@ -249,6 +259,10 @@ func TestMembership_FoundingWaitsForAVoterThatOnlyTheLostDiskKnew(t *testing.T) 
 		s.crashServer(holder, true)
 		s.crashServer(leader, true)
 		leader.disk, s.isDropped = s.newDisk(), nil
+		if restoresCopy {
+			s.installDisk(leader, image)
+			s.markAsCopy(leader)
+		}
 		s.startServer(leader)
 		s.runFor(5 * time.Second)
 		require.Nil(t, s.findLeader(0))

@@ -5,6 +5,10 @@ import "testing"
 // plantedStorageBugs need an order of events that only a scripted test produces. file is relative to internal/storage/.
 var plantedStorageBugs = []scriptedBug{
 	{
+		"recovery that trusts routes", "placement/recovery.go", "2*len(followerIDs) <= voterCount", "voterCount < 0",
+		"outstep/internal/storage/placement", "TestCore_RecoverCluster_WaitsForALeaderWhoseFollowersAreEmpty",
+	},
+	{
 		"founding that ignores the peers' terms", "consensus/founding.go",
 		"max(term, peer.status.Term)", "max(term, 0*peer.status.Term)",
 		"outstep/internal/storage/consensus", "TestFoundingEntryHasATermAboveThoseOfAllParticipants",

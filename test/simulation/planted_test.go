@@ -212,10 +212,6 @@ var plantedCoreBugs = []plantedBug{
 		" && !p.mayNeedServer(server.Id)", "", "early removal",
 	},
 	{
-		"membership: recovery that trusts routes", "storage/placement/recovery.go",
-		"2*len(listLostNodes(next, shard))", "0", "no progress",
-	},
-	{
 		"membership: server removed on the word of the map", "storage/placement/planner.go",
 		" || slices.Contains(route.Replicas, id)", "", "early removal",
 	},

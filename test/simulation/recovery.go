@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"outstep/internal/pb"
 	"outstep/internal/storage/consensus"
 )
 
@@ -46,12 +47,15 @@ func (s *Simulation) needsAnyRecovery() bool {
 func (s *Simulation) clearRepairedLosses() {
 	for shard, h := range s.history {
 		members := h.configuration.GetMembers()
-		h.hasLostLog = h.hasLostLog && (len(members) == 0 || slices.ContainsFunc(s.servers, func(server *server) bool {
+		isGone := func(member *pb.ShardMember) bool { return s.isGone(member.NodeId) }
+		isIncomplete := func(server *server) bool {
 			r := server.getReplica(shard)
 			return server.replicas == nil || r != nil && (!r.status.IsReady || r.isDamaged() ||
 				len(r.status.Voters) != len(members) || r.log.GetState().Commit < h.configuration.Index ||
 				!findMember(h.configuration, r.savedRaftID).GetIsVoter())
-		}) || s.findLeader(shard) == nil)
+		}
+		h.hasLostLog = h.hasLostLog && (len(members) == 0 || slices.ContainsFunc(members, isGone) ||
+			slices.ContainsFunc(s.servers, isIncomplete) || s.findLeader(shard) == nil)
 	}
 }
 
