@@ -46,7 +46,10 @@ var budgetCases = []targetedFault{
 		buildBudgetFault(limitTokens, remainingTimeoutCount, failCalls(modelservice.Hang, 1)),
 		options{modelTimeout: shortModelTimeout}},
 		listPlazas(varyingModel, oneOnThree)},
-	{fault{"token_budget_server_errors", spendTokens(failCalls(modelservice.InternalError, 1)), options{}},
+	{fault{"token_budget_server_errors", spendTokens(failCalls(modelservice.InternalError, 2)), options{}},
+		listPlazas(varyingModel, threeOnThree)},
+	{fault{"token_budget_outage",
+		buildBudgetFault(limitTokens, remainingTimeoutCount, failCalls(modelservice.InternalError, 1)), options{}},
 		listPlazas(varyingModel, threeOnThree)},
 	{fault{"cancel_with_held_calls", cancelWithHeldCalls, options{}}, listPlazas(varyingModel, threeOnThree)},
 }
