@@ -41,6 +41,8 @@ A refused response is discarded instead of held through the pause. A draining wo
 - Permission is asked per URL, not "after any change of URLs". A service that moved to another port and proved its version should not need the flag forever.
 - One `--allow-model-change` covers one change. With two URLs, the one that still ran the old code would otherwise change the run back.
 - Under `model.version`, a returning value joins the current one instead of replacing it, or a rolling deployment would write a change for each call.
+- The 60 s after which an earlier value counts as new first began again at every pause. In 4 of 500 simulation seeds the refused responses kept
+  spending a budget that the operator raised in small amounts, and the run stalled for minutes. Only a saved step restarts that time now.
 
 ## Forks
 

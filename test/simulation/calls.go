@@ -129,6 +129,7 @@ func (s *Simulation) checkRepetition(t *task) {
 		s.counts["repeated call"]++
 		wasRecordLost := s.lossTimes[t.getKey().runStep] >= min(t.assignTime, earlier.assignTime)
 		switch {
+		case s.deployments.hasChanged(): // The earlier response may have had a refused version.
 		case wasRecordLost || t.hasLostLease() || earlier.hasLostLease():
 		case slices.Contains(t.unknownWorkers, earlier.worker):
 			// No server had a record of that worker. journal/oracle-exemptions.md explains why this is permitted.

@@ -30,6 +30,8 @@
 // with -plant-bugs compiles in each planted bug, and requires that a test catches it. -update-hints records
 // which seed or scenario did, so that the next search is short.
 //
+// -run ServiceVersions with -version-seed-count deploys new code during the runs, and lets stale code answer.
+//
 // -run 'LaggingCenter|RelayedElections' with -relay-seed-count leaves five replicas only the links of one that lags.
 //
 // -run UnprotectedRollbacks reverts a disk while its peers may be unreachable. It skips a seed that fails after the
@@ -48,6 +50,7 @@
 //   - A record's input is the saved history, the skew limit holds, and every completed run equals lockstep.
 //   - Every request has the neighbors, inbox, totals and params of that history, so each message is delivered once.
 //     No step gets other params once it has been sent.
+//   - The saved catalog entry accounts for the service version of each record, and accepts one only after a pause.
 //   - No call starts after a pause or cancel is saved, above a pause step, or for an idle step.
 //   - No successful call is repeated. Reported calls cover the billed ones, which never exceed the budget.
 //   - No region refuses an update or leaves an agent at the lowest clock without work.

@@ -187,6 +187,7 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 		delete(h.catalog, world.RunUID(kind.DropRun))
 	case *pb.Command_PutRun:
 		s.checkParamChanges(h.catalog[world.RunUID(kind.PutRun.Uid)], kind.PutRun)
+		s.checkVersionChange(h.catalog[world.RunUID(kind.PutRun.Uid)], kind.PutRun)
 		h.catalog[world.RunUID(kind.PutRun.Uid)] = kind.PutRun
 		s.checkCatalogEntry(kind.PutRun)
 	case *pb.Command_PutRoster:

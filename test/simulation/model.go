@@ -34,6 +34,7 @@ type modelSettings struct {
 	// scriptedPaths makes the response at each of its steps declare a period with that path, which never wakes.
 	scriptedPaths map[world.AgentStep][]world.Position
 	skipSettings
+	deployments *deployments
 }
 
 var failureOutcomes = []pb.Outcome{pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED, pb.Outcome_OUTCOME_INVALID}
@@ -46,7 +47,8 @@ func (s *Simulation) callModel(t *task) (latency time.Duration, outcome pb.Outco
 	} else if s.drawBool(s.failureRate) {
 		outcome = drawElement(s, failureOutcomes)
 	} else {
-		record = world.AppendRecord(nil, s.drawRecord(t))
+		drawn := s.drawRecord(t)
+		record, t.responder = world.AppendRecord(nil, drawn), s.drawResponder(drawn)
 	}
 	s.observeCall(t, outcome)
 	latency = s.drawLogDuration(s.minLatency, s.maxLatency)

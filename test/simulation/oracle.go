@@ -108,6 +108,7 @@ func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, saved *a
 	}
 	derived := s.deriveHistory(t, saved.Step-1)
 	derived.checkState(saved, "")
+	s.checkServiceVersion(t, &saved.Record)
 	if saved.IsSpan() {
 		s.checkSkew(t, saved.Step)
 	} else {
@@ -165,6 +166,7 @@ func (s *Simulation) checkFinalState(t *town) {
 	derived := s.deriveHistory(t, lastStep)
 	for _, saved := range derived.listSavedStates() {
 		derived.checkState(saved, "")
+		s.checkServiceVersion(t, &saved.Record)
 		s.counts[string(derived.classifyStep(saved.AgentStep))]++
 		if s.hasRemoteEffects {
 			s.countRemoteEvents(derived, saved)

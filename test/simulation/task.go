@@ -38,6 +38,7 @@ type task struct {
 	inboxBacklog world.MessageKey
 	// expectedRequest is nil if the oracle does not check the request.
 	expectedRequest *world.Request
+	responder       *pb.Responder
 	// isRunning holds from BeginCall to FinishCall, and isSent once the model has the request.
 	isRunning, isSent, isReleased bool
 	// isRepeatable holds if the call gives no reason not to call its step again.
@@ -59,7 +60,7 @@ func newTask(receiver *session, assigned coordinator.Task, expectedRequest *worl
 		CallID: uint64(t.Call), Run: t.Run, AgentStep: t.AgentStep, Shard: t.Agent.GetShard(w.shardCount),
 		Generation: t.Generation, Predicted: t.Predicted, Recheck: t.Recheck,
 		PublicStep: t.State.Public.Step, PrivateStep: t.Private.Step,
-		QueuedBytes: taskBytes, RequestBytes: taskBytes, Payload: t,
+		QueuedBytes: taskBytes, RequestBytes: taskBytes, Payload: t, Description: t.Description,
 	}
 	t.request = world.Request{Run: t.Description.Name, Step: t.Step, Neighbors: make([]world.Agent, len(t.Neighbors))}
 	t.copyState(&t.request.Agent, t.Agent, t.State)
@@ -162,6 +163,7 @@ func (t *task) finishCall(outcome pb.Outcome, record []byte) {
 	if t.isRunning {
 		t.isRunning = false
 		report := &pb.CallReport{CallId: t.handle.CallID, Outcome: outcome, Unbilled: !t.isSent}
+		t.worker.table.SetResponder(t.handle, t.responder)
 		t.worker.table.FinishCall(t.handle, report, record)
 	}
 }

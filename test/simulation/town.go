@@ -49,6 +49,9 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 	model := &pb.Model{
 		HedgeBudget: drawElement(s, []float64{0, 0.5}), PredictionBudget: drawElement(s, []float64{0, 0.5}),
 	}
+	if s.deployments != nil {
+		model.Urls, model.Version = []string{serviceURL}, s.deployments.label
+	}
 	if s.drawBool(0.3) {
 		maxBudget := int32(float64(2*s.agentCount*stepCount) / (1 + 5*s.idleRate))
 		model.Budget = map[string]float64{pb.CallsUsage: float64(1 + s.random.Int32N(maxBudget))}

@@ -139,6 +139,9 @@ func (w *worker) sendMessage() {
 		return
 	}
 	current, message := w.session, w.table.TakeMessage()
+	if count := len(message.HeldResults); count > 0 {
+		w.counts[heldResultEvent] += count
+	}
 	current.sendTime = w.now
 	current.workerEnd.send(func() {
 		if isHeartbeat := len(message.Reports) == 0 && proto.Size(message) == 0; !isHeartbeat {

@@ -60,8 +60,8 @@ func (core *Core) checkResponder(worker dispatch.WorkerID, report *pb.CallReport
 func (core *Core) classifyResponder(run *activeRun, responder *pb.Responder) provenance.Decision {
 	entry := core.catalog.Get(run.uid)
 	decision := provenance.Classify(entry, responder)
-	if decision == provenance.EarlierVersion &&
-		run.revertDetector.ObserveEarlierVersion(core.now, run.lastSaveTime, entry.GetSpec().GetModel(), responder) {
+	if decision == provenance.EarlierVersion && run.revertDetector.ObserveEarlierVersion(
+		core.now, run.load.sumProgress().GetSavedSteps(), entry.GetSpec().GetModel(), responder) {
 		decision = provenance.Pause
 	}
 	if decision == provenance.Pause {

@@ -119,15 +119,15 @@ func TestAVersionLabelAcceptsEveryVersionInBoundedSpace(t *testing.T) {
 
 func TestAnEarlierVersionIsNewOnceEveryURLHasAnsweredOnlyWithItForAMinute(t *testing.T) {
 	var detector RevertDetector
-	model, lastSaveTime := newRun(urlA, urlB).GetSpec().GetModel(), time.Duration(0)
+	model, savedStepCount := newRun(urlA, urlB).GetSpec().GetModel(), int64(0)
 	observe := func(seconds int, url, version string) bool {
 		now := time.Duration(seconds) * time.Second
-		return detector.ObserveEarlierVersion(now, lastSaveTime, model, withVersion(url, version))
+		return detector.ObserveEarlierVersion(now, savedStepCount, model, withVersion(url, version))
 	}
 	require.False(t, observe(1, urlA, "1") || observe(100, urlA, "1"), "one URL is silent")
 	require.False(t, observe(101, urlB, "1") || observe(160, urlA, "1"))
 	require.True(t, observe(161, urlA, "1"))
-	lastSaveTime = 162 * time.Second
+	savedStepCount++
 	require.False(t, observe(163, urlA, "1") || observe(163, urlB, "1") || observe(222, urlB, "1"), "a step was saved")
 	require.False(t, observe(222, urlA, "0") || observe(230, urlB, "1"), "the versions differ")
 }
