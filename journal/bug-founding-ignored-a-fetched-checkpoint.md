@@ -19,6 +19,6 @@ founding that the checkpoint lacks. The histories would then diverge, and the re
 accepted a proposal is discarded too. A temporary simulation script reached this case in 142 seeds. All lost entries without the fix, and one still
 does with it, for a cause that was not traced.
 
-**Tests.** `TestFoundingKeepsTheEntriesOfAFetchedCheckpoint`, and two for the exceptions in `founding_checkpoint_test.go`.
-`TestFoundingKeepsTheEntriesOfACheckpointThatWasFetchedBeforeARestart` is expected to fail. The helper `fetchBeforeFounding` now ends its
+**Tests.** `TestQuorumRecoveryKeepsTheEntriesOfAFetchedCheckpoint`, and two for the exceptions in `recovery_checkpoint_test.go`.
+`TestQuorumRecoveryKeepsTheEntriesOfACheckpointThatWasFetchedBeforeARestart` is expected to fail. The helper `fetchBeforeFounding` now ends its
 fetch after the founding, which would otherwise keep the checkpoint.

@@ -18,8 +18,8 @@ import (
 
 const (
 	minServerCount = placement.MinReplicaCount
-	// foundingDelay exceeds the longest pause between a peer's connection attempts.
-	foundingDelay = 750 * time.Millisecond
+	// quorumRecoveryDelay exceeds the longest pause between a peer's connection attempts.
+	quorumRecoveryDelay = 750 * time.Millisecond
 )
 
 var zonePattern = regexp.MustCompile(`^[!-~]{0,64}$`)
@@ -40,7 +40,7 @@ SIGTERM hands over leadership and stops.`,
 	}
 	config := server.Config{ListenConfig: localcluster.GetListenConfig(), IsSupervised: localcluster.IsChild()}
 	if !localcluster.IsChild() {
-		config.FoundingDelay = foundingDelay
+		config.QuorumRecoveryDelay = quorumRecoveryDelay
 	}
 	var security securityFlags
 	security.register(command)

@@ -458,7 +458,7 @@ type ShardConfiguration struct {
 	Index   uint64         `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Term    uint64         `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Members []*ShardMember `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	// Random if the entry founds an epoch, and otherwise 0.
+	// Random if the entry starts an epoch, and otherwise 0.
 	EpochId       uint64 `protobuf:"fixed64,4,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -522,7 +522,7 @@ func (x *ShardConfiguration) GetEpochId() uint64 {
 	return 0
 }
 
-// ShardEpoch identifies a founding entry.
+// ShardEpoch identifies an epoch entry.
 type ShardEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -614,7 +614,7 @@ type ReplicaStatus struct {
 	Admission    Admission `protobuf:"varint,13,opt,name=admission,proto3,enum=outstep.v1.Admission" json:"admission,omitempty"`
 	DesiredNodes []uint64  `protobuf:"varint,14,rep,packed,name=desired_nodes,json=desiredNodes,proto3" json:"desired_nodes,omitempty"`
 	// The node that should found a new epoch, or 0 if Raft may yet elect a leader.
-	Founder uint64 `protobuf:"varint,21,opt,name=founder,proto3" json:"founder,omitempty"`
+	Proposer uint64 `protobuf:"varint,21,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	// Random while the sender proposes to found an epoch, and otherwise 0.
 	ProposedEpochId uint64 `protobuf:"fixed64,22,opt,name=proposed_epoch_id,json=proposedEpochId,proto3" json:"proposed_epoch_id,omitempty"`
 	// The proposal for which the sender has durably retired its previous Raft id.
@@ -799,9 +799,9 @@ func (x *ReplicaStatus) GetDesiredNodes() []uint64 {
 	return nil
 }
 
-func (x *ReplicaStatus) GetFounder() uint64 {
+func (x *ReplicaStatus) GetProposer() uint64 {
 	if x != nil {
-		return x.Founder
+		return x.Proposer
 	}
 	return 0
 }
@@ -1649,7 +1649,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x92\t\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x94\t\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1672,8 +1672,8 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\rconfiguration\x18\x14 \x01(\v2\x1e.outstep.v1.ShardConfigurationR\rconfiguration\x12#\n" +
 	"\rbase_sequence\x18\f \x01(\x04R\fbaseSequence\x123\n" +
 	"\tadmission\x18\r \x01(\x0e2\x15.outstep.v1.AdmissionR\tadmission\x12#\n" +
-	"\rdesired_nodes\x18\x0e \x03(\x04R\fdesiredNodes\x12\x18\n" +
-	"\afounder\x18\x15 \x01(\x04R\afounder\x12*\n" +
+	"\rdesired_nodes\x18\x0e \x03(\x04R\fdesiredNodes\x12\x1a\n" +
+	"\bproposer\x18\x15 \x01(\x04R\bproposer\x12*\n" +
 	"\x11proposed_epoch_id\x18\x16 \x01(\x06R\x0fproposedEpochId\x12*\n" +
 	"\x11accepted_epoch_id\x18\x17 \x01(\x06R\x0facceptedEpochId\x126\n" +
 	"\vretired_ids\x18\x1b \x03(\v2\x15.outstep.v1.RetiredIDR\n" +

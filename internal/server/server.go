@@ -52,9 +52,9 @@ type Config struct {
 	Zone         string
 	// HealingDelay is the downtime after which a server's replicas are rebuilt on others. 0 means never.
 	HealingDelay time.Duration
-	// FoundingDelay is as in placement.Config.
-	FoundingDelay time.Duration
-	Security      transport.Security
+	// QuorumRecoveryDelay is as in placement.Config.
+	QuorumRecoveryDelay time.Duration
+	Security            transport.Security
 	// FS defaults to the operating system's file system.
 	FS     vfs.FS
 	Tuning Tuning
@@ -187,7 +187,7 @@ func openHost(
 		Config: placement.Config{
 			NodeID: config.NodeID, Addresses: config.Peers, Zone: config.Zone,
 			ShardCount: config.ShardCount, ReplicaCount: config.ReplicaCount,
-			HealingDelay: config.HealingDelay, FoundingDelay: config.FoundingDelay,
+			HealingDelay: config.HealingDelay, QuorumRecoveryDelay: config.QuorumRecoveryDelay,
 			LoopbackID: transport.GetLoopbackID(),
 		},
 		SetAddresses: peers.SetAddresses, Resize: budget.resize, LoadClusterMap: (*store.Store).GetClusterMap,

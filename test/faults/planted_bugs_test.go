@@ -69,8 +69,8 @@ var plantedBugs = []plantedBug{
 		"empty_disk_without_leader", getPlaza(oneOnThree), history.Durability,
 	},
 	{
-		plantBug("founding_without_all_peers", replaceCode("storage/consensus", "founding.go",
-			"|| !isAbandoned", "|| !isAbandoned && f.self.tick < 2*ticksPerSecond"),
+		plantBug("quorum_recovery_without_all_peers", replaceCode("storage/consensus", "recovery.go",
+			"|| !isAbandoned", "|| !isAbandoned && q.self.tick < 2*ticksPerSecond"),
 			insertAfter("storage/consensus", "majority.go", "describeLoss(greatest position) string {",
 				`if greatest.index > 0 { return "" }`)),
 		"two_empty_disks_without_leader", getPlaza(topology{1, 5, 5}), history.Durability,

@@ -61,13 +61,13 @@ var membershipBugs = []caseBug{
 	},
 	{
 		plantBug("recovery_without_command", replaceCode("storage/consensus", "majority.go",
-			"greatest.index == 0, f.isRecoverySource,", "true,")),
+			"greatest.index == 0, q.isRecoverySource,", "true,")),
 		"missing_volumes", oneOnThree, "continues without a majority",
 	},
 	{
 		plantBug("old_copies_count", replaceCode("storage/consensus", "majority.go",
 			"known.sequence <= id.Sequence", "true"),
-			replaceCode("storage/consensus", "majority.go", "f.self.placement.isContradictedBy(greatest)", "false")),
+			replaceCode("storage/consensus", "majority.go", "q.self.placement.isContradictedBy(greatest)", "false")),
 		"newer_disks_return", fiveOnFive, "a shard waits for the newer disks",
 	},
 	{

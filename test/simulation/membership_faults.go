@@ -22,8 +22,8 @@ var changeFaults = []fault{
 	{"empty disk", (*Simulation).wipeOne},
 }
 
-// foundingFaults leave a shard without a quorum.
-var foundingFaults = []fault{
+// quorumLossFaults leave a shard without a quorum.
+var quorumLossFaults = []fault{
 	{"copy of all disks", (*Simulation).copyAll},
 	{"several empty disks", (*Simulation).wipeSeveral},
 	{"several lost servers", (*Simulation).loseSeveral},
@@ -32,7 +32,7 @@ var foundingFaults = []fault{
 // membershipFaults omits the two faults that assume every shard on every server.
 var membershipFaults = slices.Concat(
 	omitFaults(faults, "two empty disks", "mixed branches"),
-	changeFaults, foundingFaults,
+	changeFaults, quorumLossFaults,
 	[]fault{
 		{"stale map", (*Simulation).delayMap},
 		{"stale servers alone", (*Simulation).startStaleServersAlone},
@@ -53,10 +53,10 @@ func omitFaults(faults []fault, names ...string) []fault {
 }
 
 func (s *Simulation) injectMembershipFaults() {
-	changes, foundings := s.drawSubset(changeFaults), s.drawSubset(foundingFaults)
-	foundingRate := drawElement(s, []float64{0, 0, 0.05, 0.2, 0.6})
+	changes, quorumLosses := s.drawSubset(changeFaults), s.drawSubset(quorumLossFaults)
+	quorumLossRate := drawElement(s, []float64{0, 0, 0.05, 0.2, 0.6})
 	faults := membershipFaults
-	s.hasOnlyMinorityFaults = foundingRate == 0
+	s.hasOnlyMinorityFaults = quorumLossRate == 0
 	if s.hasOnlyMinorityFaults {
 		faults = minorityFaults
 	}
@@ -64,8 +64,8 @@ func (s *Simulation) injectMembershipFaults() {
 		switch {
 		case s.drawBool(0.15):
 			return s.interruptElection()
-		case s.drawBool(foundingRate):
-			return s.interruptAtStage(drawElement(s, foundings), drawElement(s, foundingStages))
+		case s.drawBool(quorumLossRate):
+			return s.interruptAtStage(drawElement(s, quorumLosses), drawElement(s, recoveryStages))
 		}
 		return s.interruptAtStage(drawElement(s, changes), drawElement(s, changeStages))
 	})

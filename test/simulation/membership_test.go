@@ -202,7 +202,7 @@ func TestMembership_TargetOfACanceledMoveIsNotRemovedWhileItVotes(t *testing.T) 
 }
 
 // Only the leader's log lists the target of the canceled move, which therefore has no replica.
-func TestMembership_FoundingGetsAnAnswerFromTheLearnerOfAnUncommittedEntry(t *testing.T) {
+func TestMembership_QuorumRecoveryGetsAnAnswerFromTheLearnerOfAnUncommittedEntry(t *testing.T) {
 	t.Parallel()
 	counts := runMembershipScenario(t, 7, 2, func(s *Simulation) {
 		const targetID = 7
@@ -236,7 +236,7 @@ func TestMembership_ReplicaThatMissedItsRemovalRejoins(t *testing.T) {
 }
 
 // Only node 4 has the last entries. It is down, the map no longer desires it, and no running replica knows of it.
-func TestMembership_FoundingWaitsForAVoterThatOnlyTheLostDiskKnew(t *testing.T) {
+func TestMembership_QuorumRecoveryWaitsForAVoterThatOnlyTheLostDiskKnew(t *testing.T) {
 	t.Parallel()
 	t.Run("empty disk", func(t *testing.T) { loseDiskThatKnewAVoter(t, false) })
 	t.Run("old copy that completes a majority", func(t *testing.T) { loseDiskThatKnewAVoter(t, true) })

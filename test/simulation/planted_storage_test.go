@@ -9,9 +9,9 @@ var plantedStorageBugs = []scriptedBug{
 		"outstep/internal/storage/placement", "TestCore_RecoverCluster_WaitsForALeaderWhoseFollowersAreEmpty",
 	},
 	{
-		"founding that ignores the peers' terms", "consensus/founding.go",
+		"quorum recovery that ignores the peers' terms", "consensus/recovery.go",
 		"max(term, peer.status.Term)", "max(term, 0*peer.status.Term)",
-		"outstep/internal/storage/consensus", "TestFoundingEntryHasATermAboveThoseOfAllParticipants",
+		"outstep/internal/storage/consensus", "TestEpochEntryHasATermAboveThoseOfAllParticipants",
 	},
 	{
 		"Raft id that survives an unreadable sector", "raftlog/salvage.go",

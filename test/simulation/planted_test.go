@@ -28,7 +28,7 @@ var plantedCoreBugs = []plantedBug{
 	},
 	{"one Raft id for all disks", "storage/consensus/local.go", "1<<62 | r.random.Uint64()>>2", "r.nodeID", ""},
 	{
-		"founding from the preferred log", "storage/consensus/founding.go",
+		"quorum recovery from the preferred log", "storage/consensus/recovery.go",
 		"greatest.isBefore(last) || last == greatest && isPreferred", "isPreferred", "",
 	},
 	{
@@ -196,7 +196,7 @@ var plantedCoreBugs = []plantedBug{
 		"c.learnCommittedChange(status.Configuration)", "", "",
 	},
 	{
-		"membership: founding without silent members", "storage/consensus/founding.go",
+		"membership: quorum recovery without silent members", "storage/consensus/recovery.go",
 		"|| !isAbandoned", "|| false && !isAbandoned", "",
 	},
 	{
@@ -216,12 +216,12 @@ var plantedCoreBugs = []plantedBug{
 		" || slices.Contains(route.Replicas, id)", "", "early removal",
 	},
 	{
-		"membership: founding without a silent holder", "storage/placement/holders.go",
+		"membership: quorum recovery without a silent holder", "storage/placement/holders.go",
 		"report != nil && !hasReplica", "!hasReplica", "lost entry",
 	},
 	{
 		"recovery: no command is needed", "storage/consensus/majority.go",
-		"case !hasQuorum(newest, f.hasLog):", "case false:", "lost majority",
+		"case !hasQuorum(newest, q.hasLog):", "case false:", "lost majority",
 	},
 	{
 		"recovery: a copy is a lost log", "storage/raftlog/raftlog.go",

@@ -22,8 +22,8 @@ type groupHistory struct {
 	unapplied map[entryID]savedEntry
 	// lastIndexes has the highest index that each Raft id has saved.
 	lastIndexes map[uint64]uint64
-	// foundingIndex is the highest index of a saved founding entry. The entries up to it need no quorum.
-	foundingIndex uint64
+	// epochEntryIndex is the highest index of a saved epoch entry. The entries up to it need no quorum.
+	epochEntryIndex uint64
 	// hasLostLog holds from a fault that may have removed or damaged a log until the shard has recovered from it.
 	hasLostLog bool
 	// leaderBoots has the process that has won each election.
@@ -118,8 +118,8 @@ func (r *replica) observeWrites(writes []raftlog.Write) {
 			if kind, configuration := decodeChange(entry); configuration.EpochId == 0 {
 				r.reachStage(savedChangeStages[kind], r.server)
 			} else {
-				h.foundingIndex = max(h.foundingIndex, entry.GetIndex())
-				r.reachStage(foundingSaved, r.server)
+				h.epochEntryIndex = max(h.epochEntryIndex, entry.GetIndex())
+				r.reachStage(epochEntrySaved, r.server)
 			}
 		}
 	}
@@ -134,11 +134,11 @@ func (r *replica) checkSoleLeader(message *pb.ReplicaMessage) {
 	boots[won] = message.FromBoot
 }
 
-// checkFoundingIsNeeded keeps foundings from hiding a stall of Raft. Even minority faults can cost a quorum, if a disk
-// is lost just as the leader removes another voter that is down.
-func (r *replica) checkFoundingIsNeeded() {
+// checkQuorumRecoveryIsNeeded keeps quorum recoveries from hiding a stall of Raft. Even minority faults can cost a
+// quorum, if a disk is lost just as the leader removes another voter that is down.
+func (r *replica) checkQuorumRecoveryIsNeeded() {
 	if r.hasOnlyMinorityFaults && len(r.history[r.shard].ledTerms) > 0 && r.haveIntactVoters(hasQuorum) {
-		fail("needless founding: node %d proposes an epoch of shard %d, which has a quorum", r.node, r.shard)
+		fail("needless quorum recovery: node %d proposes an epoch of shard %d, which has a quorum", r.node, r.shard)
 	}
 }
 
@@ -147,7 +147,7 @@ func (r *replica) checkFoundingIsNeeded() {
 func (s *Simulation) checkCommit(shard int, entry *raftpb.Entry) {
 	h, isChange := s.history[shard], entry.GetType() == raftpb.EntryConfChange
 	saved := h.unapplied[entryID{entry.GetIndex(), entry.GetTerm()}]
-	if entry.GetIndex() > h.foundingIndex && !hasQuorum(h.configuration, saved.isSavedBy) &&
+	if entry.GetIndex() > h.epochEntryIndex && !hasQuorum(h.configuration, saved.isSavedBy) &&
 		(isChange || h.configuration.GetEpochId() != 0 || !hasQuorum(h.previousConfiguration, saved.isSavedBy)) {
 		fail("commit without a quorum: index %d of shard %d is saved by %v, and the members are %v",
 			entry.GetIndex(), shard, saved.raftIDs, h.configuration.GetMembers())

@@ -80,7 +80,7 @@ func TestSeedsWithIdleSteps(t *testing.T) {
 
 func TestSeedsWithMembershipChanges(t *testing.T) {
 	events := []string{"new epoch", "recovery command", "deleted replica", "exit after decommissioning"}
-	for _, stage := range slices.Concat(changeStages, foundingStages) {
+	for _, stage := range slices.Concat(changeStages, recoveryStages) {
 		events = append(events, "fault after "+string(stage))
 	}
 	runSeeds(t, firstMembershipSeed+*firstSeed, *membershipSeedCount, membershipFaults, events)

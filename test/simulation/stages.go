@@ -8,7 +8,8 @@ import (
 	"outstep/internal/pb"
 )
 
-// stage is a moment in a move or a founding. Most last for a millisecond, so a fault at a random time would miss them.
+// stage is a moment in a move or a quorum recovery. Most last for a millisecond, so a fault at a random time would miss
+// them.
 type stage string
 
 const (
@@ -23,10 +24,10 @@ const (
 	configurationApplied stage = "configuration applied"
 	replicaDeleted       stage = "replica deleted"
 
-	founderNamed  stage = "founder named"
-	epochProposed stage = "epoch proposed"
-	epochAccepted stage = "epoch accepted"
-	foundingSaved stage = "founding entry saved"
+	proposerNamed   stage = "proposer named"
+	epochProposed   stage = "epoch proposed"
+	epochAccepted   stage = "epoch accepted"
+	epochEntrySaved stage = "epoch entry saved"
 )
 
 var (
@@ -34,7 +35,7 @@ var (
 		mapProposed, mapCommitted, learnerSaved, checkpointFetched, promotionSaved, handoverStarted, removalSaved,
 		configurationApplied, replicaDeleted,
 	}
-	foundingStages = []stage{founderNamed, epochProposed, epochAccepted, foundingSaved, configurationApplied}
+	recoveryStages = []stage{proposerNamed, epochProposed, epochAccepted, epochEntrySaved, configurationApplied}
 
 	savedChangeStages = map[raftpb.ConfChangeType]stage{
 		raftpb.ConfChangeAddLearnerNode: learnerSaved,
@@ -87,11 +88,11 @@ func (r *replica) observeMessage(message *pb.ReplicaMessage) {
 	case status.GetAcceptedEpochId() != 0:
 		r.reachStage(epochAccepted, r.server)
 	case status.GetProposedEpochId() != 0:
-		r.checkFoundingIsNeeded()
+		r.checkQuorumRecoveryIsNeeded()
 		r.checkVolumesAreAwaited()
 		r.reachStage(epochProposed, r.server)
-	case status.GetFounder() != 0:
-		r.reachStage(founderNamed, r.server)
+	case status.GetProposer() != 0:
+		r.reachStage(proposerNamed, r.server)
 	case raftpb.MessageType(message.Raft.GetType()) == raftpb.MsgTimeoutNow:
 		r.reachStage(handoverStarted, r.server)
 	}

@@ -71,16 +71,16 @@ type Placement struct {
 	Nodes []uint64
 	// MayBootstrap lets empty replicas create the shard, which no server must know to have existed.
 	MayBootstrap bool
-	// AbandonedNodes never run again, so founding an epoch does not wait for them.
+	// AbandonedNodes never run again, so a quorum recovery does not wait for them.
 	AbandonedNodes []uint64
 	// RecoveryCount grows each time an operator accepts the loss of entries, to continue without a majority.
 	RecoveryCount uint64
 	// IsRecoverySource holds if the latest recovery has chosen this replica's log, since its process started.
 	IsRecoverySource bool
-	// PossibleHolders may have a replica, so founding an epoch waits for them. With Nodes they include every voter.
+	// PossibleHolders may have a replica, so a quorum recovery waits for them. With Nodes they include every voter.
 	PossibleHolders []uint64
-	// IsFoundingDelayed holds until running holders of which the server has never heard have had time to reach it.
-	IsFoundingDelayed bool
+	// IsRecoveryDelayed holds until running holders of which the server has never heard have had time to reach it.
+	IsRecoveryDelayed bool
 	// WitnessedCommit, unless nil, is an entry that a worker knows to be committed.
 	WitnessedCommit *pb.LogPosition
 	// UnlinkedNodes lack a network link that a leader needs for a pending move, so they hand over to another of Nodes.
@@ -192,7 +192,7 @@ type Role struct {
 type Membership struct {
 	ConfigurationIndex uint64
 	// Unlike the other two, Members has the nodes whose disk is known to be replaced, and one whose addition is in the
-	// log but not committed. A founding waits for a replica on each.
+	// log but not committed. A quorum recovery waits for a replica on each.
 	Members, Voters, Learners []uint64
 }
 

@@ -120,7 +120,7 @@ func (c *Core) replaceLostStateMachine() {
 	switch fetched := c.fetcher.fetched; {
 	case fetched == nil:
 		c.fetcher.requestReplacement()
-	case fetched.AppliedIndex < max(c.self.log.truncatedIndex, 1), c.fetcher.hasMissedFounding():
+	case fetched.AppliedIndex < max(c.self.log.truncatedIndex, 1), c.fetcher.hasMissedQuorumRecovery():
 		c.fetcher.discard()
 	case c.fetcher.isWithinLog() && !c.applier.isFlushing:
 		c.stopRaft()
@@ -151,7 +151,7 @@ func (c *Core) installCheckpointWithoutLeader() {
 }
 
 // isBeyondAllLogs reports whether a checkpoint is fetched that continues the logs of this replica and all live peers.
-// It does not continue the log of a later founding, which may have replaced its entries in a lower term.
+// It does not continue the log of a later quorum recovery, which may have replaced its entries in a lower term.
 func (f *checkpointFetcher) isBeyondAllLogs() bool {
 	if f.fetched == nil || f.self.unlogged.index != 0 {
 		return false
@@ -176,9 +176,10 @@ func (f *checkpointFetcher) isWithinLog() bool {
 	return index <= f.self.log.lastIndex && f.self.log.getTerm(index) == f.fetched.History.FindTerm(index)
 }
 
-// hasMissedFounding reports whether a founding has replaced entries of the fetched checkpoint, which the log then never
-// reaches. Raft itself refuses such a checkpoint as a snapshot, since its configuration lacks the new Raft id.
-func (f *checkpointFetcher) hasMissedFounding() bool {
+// hasMissedQuorumRecovery reports whether a quorum recovery has replaced entries of the fetched checkpoint, which the
+// log then never reaches. Raft itself refuses such a checkpoint as a snapshot, since its configuration lacks the new
+// Raft id.
+func (f *checkpointFetcher) hasMissedQuorumRecovery() bool {
 	index := f.fetched.AppliedIndex
 	return pb.CountUpTo(f.self.log.history.Epochs, index) > pb.CountUpTo(f.fetched.History.Epochs, index)
 }

@@ -35,8 +35,9 @@ func TestCheckpointFromATermWithoutALeaderIsReplacedByTheLeaders(t *testing.T) {
 	require.True(t, group.commitEntry())
 }
 
-// fetchBeforeFounding gives node 3 a checkpoint with entries that a founding from older disks lost during the fetch.
-func fetchBeforeFounding(t *testing.T, isStateLost bool) (*scriptedGroup, *Checkpoint) {
+// fetchBeforeQuorumRecovery gives node 3 a checkpoint with entries that a quorum recovery from older disks lost during
+// the fetch.
+func fetchBeforeQuorumRecovery(t *testing.T, isStateLost bool) (*scriptedGroup, *Checkpoint) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	group.cutLinks([2]uint64{1, 3}, [2]uint64{2, 3})
 	require.True(t, group.commitEntry())
@@ -60,8 +61,8 @@ func fetchBeforeFounding(t *testing.T, isStateLost bool) (*scriptedGroup, *Check
 	return group, checkpoint
 }
 
-func TestCheckpointFromBeforeAFoundingIsNotInstalledAfterIt(t *testing.T) {
-	group, checkpoint := fetchBeforeFounding(t, false)
+func TestCheckpointFromBeforeAQuorumRecoveryIsNotInstalledAfterIt(t *testing.T) {
+	group, checkpoint := fetchBeforeQuorumRecovery(t, false)
 	leader, follower := group.findLeader(), group.replicas[3]
 	leader.HandleFlushed(leader.applier.appliedIndex)
 	leader.TruncateLog(leader.applier.appliedIndex)
@@ -70,8 +71,8 @@ func TestCheckpointFromBeforeAFoundingIsNotInstalledAfterIt(t *testing.T) {
 	require.Less(t, follower.self.commit, checkpoint.AppliedIndex)
 }
 
-func TestCheckpointBeyondAFoundingDoesNotBlockTheReplacementOfALostStateMachine(t *testing.T) {
-	group, _ := fetchBeforeFounding(t, true)
+func TestCheckpointBeyondAQuorumRecoveryDoesNotBlockTheReplacementOfALostStateMachine(t *testing.T) {
+	group, _ := fetchBeforeQuorumRecovery(t, true)
 	group.cutLinks()
 	fetcher := group.replicas[3].fetcher
 	require.True(t, group.runUntil(ticksPerSecond, func() bool { return fetcher.fetched == nil && fetcher.isFetching }))

@@ -4,7 +4,7 @@
 // Raft assumes that a member never forgets a vote or an acknowledgment. So a member is a disk, not a server: a disk
 // that is empty, copied or rolled back takes a new random Raft id, and to Raft the old one has crashed forever. The
 // leader then replaces it like any member that is no longer desired (reconfigure.go). Only the loss of a majority
-// needs a step outside Raft (founding.go), and that of its logs needs an operator (majority.go).
+// needs a step outside Raft (recovery.go), and that of its logs needs an operator (majority.go).
 //
 // A Core has no goroutine, clock, file or socket. Its driver passes in events, calls
 // TakeOutput, performs the I/O that the output lists and reports its completion.
@@ -47,7 +47,7 @@ type Core struct {
 	handover     *handoverPolicy
 	election     *electionTimer
 	reconfigurer *reconfigurer
-	founding     *founding
+	recovery     *quorumRecovery
 
 	// isReviewDue is set by the events that can affect the membership, so that appends skip reviewMembership.
 	isReviewDue bool
@@ -101,7 +101,7 @@ func New(config Config) (*Core, error) {
 		self: self, sessions: c.sessions, memberView: c.memberView, handover: c.handover, isHeld: config.IsChangeHeld,
 		isVerified: config.IsVerified,
 	}
-	c.founding = &founding{self: self, sessions: c.sessions, memberView: c.memberView, fetcher: c.fetcher}
+	c.recovery = &quorumRecovery{self: self, sessions: c.sessions, memberView: c.memberView, fetcher: c.fetcher}
 	c.memberView.refresh()
 	c.startRaft()
 	return c, nil
@@ -128,7 +128,7 @@ func (c *Core) SetSchedulingDelay(delay time.Duration) {
 // SetPlacement gives the nodes toward which the shard moves.
 func (c *Core) SetPlacement(placement Placement) {
 	isFirst := !c.self.placement.isKnown() && placement.isKnown()
-	c.founding.observePlacement(placement)
+	c.recovery.observePlacement(placement)
 	c.self.placement, c.isReviewDue = placement, true
 	if isFirst {
 		c.election.scheduleCampaign()
@@ -210,7 +210,7 @@ func (c *Core) Tick() {
 	c.writer.releaseEntries(c.sessions.getReplicatedIndex(), c.applier.issuedIndex, c.applier.flushedIndex)
 	c.writer.saveStateIfDue()
 	c.fetcher.discardIfObsolete()
-	c.founding.logWaitReason()
+	c.recovery.logWaitReason()
 	c.handover.observeDelays(c.writer.getDelay(), c.applier.getDelay())
 	c.tickRaft()
 	c.replaceLostStateMachine()
@@ -259,9 +259,9 @@ func (c *Core) GetStatus() Status {
 		IsShrinking:    c.reconfigurer.isShrinking(),
 		IsRemoved:      c.isRemoved,
 		IsSuperseded:   c.isSuperseded,
-		WaitReason:     c.founding.waitReason,
+		WaitReason:     c.recovery.waitReason,
 	}}
-	c.founding.describeLog(&status.Role)
+	c.recovery.describeLog(&status.Role)
 	return status
 }
 
@@ -290,15 +290,15 @@ func (c *Core) reviewMembership() {
 		c.reconfigurer.proposeNextChange()
 		c.drainReady()
 	}
-	switch step, epochID := c.founding.chooseStep(); step {
+	switch step, epochID := c.recovery.chooseStep(); step {
 	case giveUpLog:
 		c.giveUpLog()
 	case installCheckpoint:
 		c.installCheckpointWithoutLeader()
 	case acceptProposal:
 		c.retireRaftID()
-		c.founding.acceptedEpochID = epochID
-	case appendFoundingEntry:
+		c.recovery.acceptedEpochID = epochID
+	case appendEpochEntry:
 		c.foundEpoch(epochID)
 	}
 }
@@ -321,7 +321,7 @@ func (c *Core) discardRaftID() {
 func (c *Core) replaceRaftID() {
 	c.self.raftID = c.self.drawRaftID()
 	c.election.endRollbackCheck()
-	c.founding.reset()
+	c.recovery.reset()
 	c.writer.issueWrite(nil)
 	c.sessions.announceStatus()
 }
@@ -329,7 +329,7 @@ func (c *Core) replaceRaftID() {
 // foundEpoch appends an entry that is committed by definition, as the configuration of a new Raft group is.
 func (c *Core) foundEpoch(epochID uint64) {
 	c.retireRaftID()
-	entry, err := c.founding.makeEntry(epochID)
+	entry, err := c.recovery.makeEntry(epochID)
 	c.self.failOnError(err)
 	c.self.term, c.self.vote, c.self.commit = entry.GetTerm(), c.self.raftID, entry.GetIndex()
 	c.writer.issueSequencedWrite([]*raftpb.Entry{entry})

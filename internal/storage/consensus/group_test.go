@@ -32,8 +32,8 @@ type scriptedGroup struct {
 	// Unless hasClock, no time passes, so a stalled disk does not count as slow.
 	hasClock  bool
 	isDropped func(*pb.ReplicaMessage) bool
-	// appliedTerms has the term of each index that any replica has applied, except founding entries: until
-	// the next entry commits, only the founder has one.
+	// appliedTerms has the term of each index that any replica has applied, except epoch entries: until
+	// the next entry commits, only the proposer has one.
 	appliedTerms map[uint64]uint64
 }
 

@@ -40,7 +40,8 @@ func getGroupID(history *pb.LogHistory, commit uint64) uint64 {
 // Of two replicas, the one with more epochs or else the higher commit index can tell.
 //
 // Raft takes two entries of equal term and index to be equal. That holds within an epoch. But a disk that was absent
-// from a founding may hold entries in terms that the new epoch uses again, or committed entries that it replaces.
+// from a quorum recovery may hold entries in terms that the new epoch uses again, or committed entries that it
+// replaces.
 func hasDiverged(history *pb.LogHistory, commit uint64, peer *pb.ReplicaStatus) bool {
 	epochs, count := history.Epochs, int(peer.EpochCount)
 	switch {

@@ -13,25 +13,25 @@ import (
 
 // isBlockedByLostState reports whether the shard has no leader, this replica has failed to replace its state machine,
 // and each live peer that has one is too old both to supply a checkpoint and to get this replica's vote.
-func (f *founding) isBlockedByLostState() bool {
-	self := f.self
-	if !self.isStateLost || self.leader != raft.None || !f.fetcher.hasReplacementFailed || f.fetcher.fetched != nil ||
-		f.hasOnlyCopy() {
+func (q *quorumRecovery) isBlockedByLostState() bool {
+	self := q.self
+	if !self.isStateLost || self.leader != raft.None || !q.fetcher.hasReplacementFailed || q.fetcher.fetched != nil ||
+		q.hasOnlyCopy() {
 		return false
 	}
-	hasStateMachine := func(peer *peer) bool { return f.sessions.isLive(peer) && peer.status.AppliedIndex > 0 }
+	hasStateMachine := func(peer *peer) bool { return q.sessions.isLive(peer) && peer.status.AppliedIndex > 0 }
 	isSufficient := func(peer *peer) bool {
 		return hasStateMachine(peer) && (peer.status.IsLeader || peer.status.AppliedIndex >= self.log.truncatedIndex ||
 			!peer.getPosition().isBefore(self.log.getPosition()))
 	}
-	return slices.ContainsFunc(f.sessions.peers, hasStateMachine) &&
-		!slices.ContainsFunc(f.sessions.peers, isSufficient)
+	return slices.ContainsFunc(q.sessions.peers, hasStateMachine) &&
+		!slices.ContainsFunc(q.sessions.peers, isSufficient)
 }
 
-func (f *founding) describeLostState() string {
+func (q *quorumRecovery) describeLostState() string {
 	reason := fmt.Sprintf("server %d has the latest log but no usable record store, and the other running replicas "+
-		"lag too far to replace it; ", f.self.nodeID)
-	missingNodes := f.listMissingNodes()
+		"lag too far to replace it; ", q.self.nodeID)
+	missingNodes := q.listMissingNodes()
 	if len(missingNodes) > 0 {
 		reason += fmt.Sprintf("start servers %v, or only if their disks are lost, ", missingNodes)
 	}
@@ -40,25 +40,25 @@ func (f *founding) describeLostState() string {
 
 // observePlacement precedes the change to next. A recovery gives up a log only if the replica was reporting its wait at
 // that time. The operator of an earlier recovery has not accepted this loss.
-func (f *founding) observePlacement(next Placement) {
-	if next.RecoveryCount <= f.self.placement.RecoveryCount {
+func (q *quorumRecovery) observePlacement(next Placement) {
+	if next.RecoveryCount <= q.self.placement.RecoveryCount {
 		return
 	}
-	f.isRecoverySource = next.IsRecoverySource && f.self.log.lastIndex > 0
-	if f.waitReason != "" && f.isBlockedByLostState() {
-		f.isLossAccepted, f.replacementCountAtRecovery = true, f.fetcher.replacementCount
+	q.isRecoverySource = next.IsRecoverySource && q.self.log.lastIndex > 0
+	if q.waitReason != "" && q.isBlockedByLostState() {
+		q.isLossAccepted, q.replacementCountAtRecovery = true, q.fetcher.replacementCount
 	}
 }
 
 // mustGiveUpLog excludes a peer whose log reaches this one, since that may yet supply a checkpoint. An attempt
 // that began after the recovery must have failed, since the one in progress may be opening the state machine again.
-func (f *founding) mustGiveUpLog() bool {
+func (q *quorumRecovery) mustGiveUpLog() bool {
 	reachesLog := func(peer *peer) bool {
-		return f.sessions.isLive(peer) && peer.status.LastIndex >= f.self.log.truncatedIndex
+		return q.sessions.isLive(peer) && peer.status.LastIndex >= q.self.log.truncatedIndex
 	}
-	return f.isLossAccepted && f.isBlockedByLostState() && len(f.listMissingNodes()) == 0 &&
-		f.fetcher.failedReplacementNumber > f.replacementCountAtRecovery &&
-		!slices.ContainsFunc(f.sessions.peers, reachesLog)
+	return q.isLossAccepted && q.isBlockedByLostState() && len(q.listMissingNodes()) == 0 &&
+		q.fetcher.failedReplacementNumber > q.replacementCountAtRecovery &&
+		!slices.ContainsFunc(q.sessions.peers, reachesLog)
 }
 
 // giveUpLog has the effect of a lost disk on the shard, but the driver keeps the files.

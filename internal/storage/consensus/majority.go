@@ -12,9 +12,9 @@ import (
 // voters still have their logs, by the argument for an election. Otherwise the missing logs may have later entries, and
 // may return, so only an operator can give them up.
 //
-// A Raft id does not tell who has a voter's log, because a moved directory and an interrupted founding retire it. So a
-// log lists its retired ids, and drops them when it finds that it has lost a write. A copy cannot tell that it is old,
-// but a peer's watermark or a worker's commit may.
+// A Raft id does not tell who has a voter's log, because a moved directory and an interrupted quorum recovery retire
+// it. So a log lists its retired ids, and drops them when it finds that it has lost a write. A copy cannot tell that it
+// is old, but a peer's watermark or a worker's commit may.
 
 // maxRetiredCount bounds the retired ids that the committed configuration does not list.
 const maxRetiredCount = 32
@@ -25,7 +25,7 @@ func (r *localReplica) addRetiredID(sequence uint64) {
 	r.dropUnlistedIDs()
 }
 
-// dropUnlistedIDs keeps the latest ones of a replica that is no member, since a founding entry on a peer may list them.
+// dropUnlistedIDs keeps the latest ones of a replica that is no member, since an epoch entry on a peer may list them.
 func (r *localReplica) dropUnlistedIDs() {
 	keptIndex := len(r.retiredIDs)
 	if !r.isMember() {
@@ -41,43 +41,43 @@ func (r *localReplica) dropUnlistedIDs() {
 }
 
 // hasLog reports whether a live replica has everything that voter has acknowledged, as far as this one knows.
-func (f *founding) hasLog(voter *pb.ShardMember) bool {
-	retiredIDs := f.self.retiredIDs
-	if peer := f.sessions.findByNodeID(voter.NodeId); f.sessions.isLive(peer) {
+func (q *quorumRecovery) hasLog(voter *pb.ShardMember) bool {
+	retiredIDs := q.self.retiredIDs
+	if peer := q.sessions.findByNodeID(voter.NodeId); q.sessions.isLive(peer) {
 		retiredIDs = peer.status.RetiredIds
-	} else if voter.NodeId != f.self.nodeID {
+	} else if voter.NodeId != q.self.nodeID {
 		return false
 	}
-	known := f.sessions.watermarks.find(voter.RaftId)
-	return f.findRaftID(voter.NodeId) == voter.RaftId || slices.ContainsFunc(retiredIDs, func(id *pb.RetiredID) bool {
+	known := q.sessions.watermarks.find(voter.RaftId)
+	return q.findRaftID(voter.NodeId) == voter.RaftId || slices.ContainsFunc(retiredIDs, func(id *pb.RetiredID) bool {
 		return cmp.Or(id.RaftId, voter.NodeId) == voter.RaftId && (known == nil || known.sequence <= id.Sequence)
 	})
 }
 
 // describeLoss returns "" if an epoch may continue from a log that ends at greatest.
-func (f *founding) describeLoss(greatest position) string {
+func (q *quorumRecovery) describeLoss(greatest position) string {
 	const remedy = "; restart the servers on their current data directories, or only if those are lost, give up the " +
 		"steps that the remaining replicas lack with `outstep cluster recover`"
-	isSource := func(peer *peer) bool { return f.sessions.isLive(peer) && peer.status.IsRecoverySource }
-	switch newest := f.memberView.newest; {
-	case greatest.index == 0 && !f.self.placement.MayBootstrap:
+	isSource := func(peer *peer) bool { return q.sessions.isLive(peer) && peer.status.IsRecoverySource }
+	switch newest := q.memberView.newest; {
+	case greatest.index == 0 && !q.self.placement.MayBootstrap:
 		return "every replica is empty, and waits for a server that has the shard's data directory"
-	case greatest.index == 0, f.isRecoverySource, slices.ContainsFunc(f.sessions.peers, isSource):
+	case greatest.index == 0, q.isRecoverySource, slices.ContainsFunc(q.sessions.peers, isSource):
 		return ""
-	case !hasQuorum(newest, f.hasLog):
-		nodeIDs := listNodes(newest.GetMembers(), func(m *pb.ShardMember) bool { return m.IsVoter && !f.hasLog(m) })
+	case !hasQuorum(newest, q.hasLog):
+		nodeIDs := listNodes(newest.GetMembers(), func(m *pb.ShardMember) bool { return m.IsVoter && !q.hasLog(m) })
 		return fmt.Sprintf("the logs of servers %v are missing, damaged or outdated, which leaves no majority%s",
 			nodeIDs, remedy)
-	case f.self.placement.isContradictedBy(greatest):
+	case q.self.placement.isContradictedBy(greatest):
 		return "a worker has seen later steps than any replica has" + remedy
 	}
 	return ""
 }
 
 // describeLog completes the role of a replica that has had time to find a leader.
-func (f *founding) describeLog(role *Role) {
-	role.IsWaiting = role.Leader == 0 && f.self.tick >= max(peerTimeoutTicks, f.earliestTick)
-	if last := f.self.log.getPosition(); role.IsWaiting && !f.isBlockedByLostState() {
+func (q *quorumRecovery) describeLog(role *Role) {
+	role.IsWaiting = role.Leader == 0 && q.self.tick >= max(peerTimeoutTicks, q.earliestTick)
+	if last := q.self.log.getPosition(); role.IsWaiting && !q.isBlockedByLostState() {
 		role.LastTerm, role.LastIndex = last.term, last.index
 	}
 }

@@ -12,7 +12,7 @@ type memberView struct {
 	sessions *sessionTable
 
 	// newest is the newest committed configuration of this replica and its live peers, or nil. That of
-	// a silent peer may be the entry of a founding that a later one has replaced.
+	// a silent peer may be the entry of a quorum recovery that a later one has replaced.
 	newest     *pb.ShardConfiguration
 	membership Membership
 	// joinedRaftID is the latest Raft id under which this replica has been a member.
@@ -94,8 +94,8 @@ func (r *memberView) isConfirmed(minAppliedIndex uint64) bool {
 	})
 }
 
-// isRaftIDRemoved reports whether this replica's Raft id has been removed. A founding retires all earlier ids, so a
-// disk that returns after one needs no confirmation: with others of its epoch it could elect a second leader.
+// isRaftIDRemoved reports whether this replica's Raft id has been removed. A quorum recovery retires all earlier ids,
+// so a disk that returns after one needs no confirmation: with others of its epoch it could elect a second leader.
 func (r *memberView) isRaftIDRemoved() bool {
 	hasLaterEpoch := func(peer *peer) bool {
 		return r.sessions.isLive(peer) && int(peer.status.EpochCount) > len(r.self.log.history.Epochs)

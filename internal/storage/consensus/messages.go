@@ -54,7 +54,7 @@ func (c *Core) describeReplica() *pb.ReplicaStatus {
 	if self.isStateLost {
 		status.AppliedIndex = 0
 	}
-	c.founding.describeState(status)
+	c.recovery.describeState(status)
 	return status
 }
 

@@ -170,7 +170,7 @@ func (c *Core) observeLeader(leader uint64, state raft.StateType) {
 		self.logger.Info("leader is known", "leader", leaderNodeID, "term", self.term)
 	} else if self.leader != raft.None {
 		c.election.scheduleCampaign()
-		c.founding.observeLossOfLeader()
+		c.recovery.observeLossOfLeader()
 	}
 	self.leader, self.leaderNodeID, self.raftState = leader, leaderNodeID, state
 	c.sessions.recordRelays()

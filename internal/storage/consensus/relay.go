@@ -52,7 +52,7 @@ func (c *Core) isElectionBlocked() bool {
 	}
 	return self.leader == raft.None && findMember(newest, self.raftID).GetIsVoter() &&
 		len(makeConfState(newest).Voters) > MinReplicaCount &&
-		(!c.founding.isElectable() || slices.ContainsFunc(c.sessions.peers, hasGreaterLog)) &&
+		(!c.recovery.isElectable() || slices.ContainsFunc(c.sessions.peers, hasGreaterLog)) &&
 		c.sessions.hasLiveQuorum(newest)
 }
 

@@ -65,7 +65,7 @@ func (c *Core) assignReplicas(replicas map[int]Replica) (placements map[int]cons
 			RecoveryCount:     c.clusterMap.RecoveryCount,
 			IsRecoverySource:  shard.SourceBootId == c.config.BootID,
 			PossibleHolders:   c.listPossibleHolders(index, unmappedIDs),
-			IsFoundingDelayed: hasExisted && c.uptime < c.config.FoundingDelay,
+			IsRecoveryDelayed: hasExisted && c.uptime < c.config.QuorumRecoveryDelay,
 			WitnessedCommit:   c.evidence.commits[clusterShard{c.clusterMap.ClusterId, index}],
 			UnlinkedNodes:     c.listUnlinkedNodes(index, links),
 		}

@@ -42,9 +42,9 @@ type Config struct {
 	Zone         string
 	// HealingDelay is the downtime after which a server's replicas are rebuilt elsewhere. 0 means never.
 	HealingDelay time.Duration
-	// FoundingDelay is how long after its start a server waits before it founds an epoch of an existing shard.
+	// QuorumRecoveryDelay is how long after its start a server waits before a quorum recovery of an existing shard.
 	// Meanwhile workers, and members that are neither in Addresses nor in its map, can reach it.
-	FoundingDelay time.Duration
+	QuorumRecoveryDelay time.Duration
 	// BootID is random, not 0, and new at each start. It identifies a cluster that this server creates or recovers.
 	BootID uint64
 	// LoopbackID is as in pb.Routing.

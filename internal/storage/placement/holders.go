@@ -7,9 +7,9 @@ import (
 	"outstep/internal/pb"
 )
 
-// A founding continues from the greatest log that it sees, so it must see every log. The local map cannot say where
-// those are: it may be arbitrarily old, and empty servers take theirs from whichever peer they reach. So every server
-// of which this one has heard counts as a holder until it reports otherwise, or is removed.
+// A quorum recovery continues from the greatest log that it sees, so it must see every log. The local map cannot say
+// where those are: it may be arbitrarily old, and empty servers take theirs from whichever peer they reach. So every
+// server of which this one has heard counts as a holder until it reports otherwise, or is removed.
 
 // listPossibleHolders returns the servers that report a replica of the shard, and the silent ones.
 func (c *Core) listPossibleHolders(index int, unmappedIDs []uint64) []uint64 {

@@ -41,13 +41,13 @@ func TestAServerThatOnlyACommandLineNamesMayHoldAShardUntilItAnswersOrIsRemoved(
 	require.Equal(t, []uint64{1}, listHolders())
 }
 
-func TestAnExistingShardIsNotFoundedBeforeUnknownServersCanMakeContact(t *testing.T) {
+func TestAnExistingShardIsNotRecoveredBeforeUnknownServersCanMakeContact(t *testing.T) {
 	c := startCluster(t, 3, 1, 3)
-	c.nodes[1].config.FoundingDelay = time.Second
+	c.nodes[1].config.QuorumRecoveryDelay = time.Second
 	c.startNodes(1)
-	require.True(t, c.nodes[1].state.Placements[0].IsFoundingDelayed)
+	require.True(t, c.nodes[1].state.Placements[0].IsRecoveryDelayed)
 	c.advanceTime(time.Second)
-	require.False(t, c.nodes[1].state.Placements[0].IsFoundingDelayed)
+	require.False(t, c.nodes[1].state.Placements[0].IsRecoveryDelayed)
 }
 
 func TestAServerWithoutTheReplicaIsNoVoter(t *testing.T) {
@@ -83,7 +83,7 @@ func TestAWorkersEvidenceLastsUntilTheShardHasALeader(t *testing.T) {
 	require.Nil(t, assigned.WitnessedCommit)
 }
 
-func TestAFoundingWaitsForAServerThatOnlyAnEmptyOutsiderNames(t *testing.T) {
+func TestAQuorumRecoveryWaitsForAServerThatOnlyAnEmptyOutsiderNames(t *testing.T) {
 	c := startCluster(t, 3, 1, 3)
 	c.createNode(4).config.Addresses = listAddresses(1, 4, 5)
 	c.startNodes(4)

@@ -246,7 +246,7 @@ func (p *planner) tryMove(index int, sources, targets []uint64) bool {
 }
 
 // keepsMajority reports whether the desired nodes would still include a majority of the shard's voters. A group is
-// founded anew only with the answers of all desired nodes, and they then cannot all be unaware of a live quorum.
+// bootstrapped again only with the answers of all desired nodes, and they then cannot all be unaware of a live quorum.
 func (p *planner) keepsMajority(chosen move) bool {
 	voters := p.core.getRoute(chosen.shard).Voters
 	kept := p.selectNodes(chosen.shard, func(_ int, id uint64) bool {

@@ -84,11 +84,11 @@ func TestACopyOfAGrownClusterDialsOnlyReportedAddressesEvenOnceItHasALeader(t *t
 	c.addNodes(4, 5)
 	c.advanceTime(stableUptime)
 	c.stopNodes(1, 2, 3, 4, 5)
-	founders := map[uint64]string{1: "copy-1:7000", 2: "copy-2:7000", 3: "copy-3:7000"}
-	expected := maps.Clone(founders)
+	initialServers := map[uint64]string{1: "copy-1:7000", 2: "copy-2:7000", 3: "copy-3:7000"}
+	expected := maps.Clone(initialServers)
 	expected[4] = "copy-4:7000"
-	for id := range founders {
-		c.nodes[id].config.Addresses = founders
+	for id := range initialServers {
+		c.nodes[id].config.Addresses = initialServers
 	}
 	c.nodes[4].config.Addresses = expected
 	c.startNodes(1, 2, 3, 4)
@@ -103,7 +103,7 @@ func TestACopyOfAGrownClusterDialsOnlyReportedAddressesEvenOnceItHasALeader(t *t
 	require.Contains(t, c.nodes[1].state.Addresses, uint64(5))
 }
 
-func TestACopyOfAFounderWhosePeersWereRemovedDialsNoOriginal(t *testing.T) {
+func TestACopyOfAnInitialServerWhosePeersWereRemovedDialsNoOriginal(t *testing.T) {
 	c := startCluster(t, 3, 1, 3)
 	c.addNodes(4, 5)
 	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{2, 3}}))

@@ -21,7 +21,7 @@ func stopWithStepsInOneStore(t *testing.T) *storeCluster {
 	return c
 }
 
-func TestFounding_ContinuesFromAStoreWhoseLogIsLost(t *testing.T) {
+func TestQuorumRecovery_ContinuesFromAStoreWhoseLogIsLost(t *testing.T) {
 	t.Parallel()
 	c := stopWithStepsInOneStore(t)
 	c.start(1, 2, 3)
@@ -31,7 +31,7 @@ func TestFounding_ContinuesFromAStoreWhoseLogIsLost(t *testing.T) {
 	c.requireIntact()
 }
 
-func TestFounding_NamesAStoreFromWhichItCannotContinue(t *testing.T) {
+func TestQuorumRecovery_NamesAStoreFromWhichItCannotContinue(t *testing.T) {
 	t.Parallel()
 	c := stopWithStepsInOneStore(t)
 	c.removeFiles(2, "shard-0/state-*/HISTORY")

@@ -9,11 +9,11 @@ import (
 	"outstep/internal/pb"
 )
 
-// Node 3 leads a term of which node 1, the founder, has not heard. Only the vote of node 2 records that term. If the
-// founding entry reused it, Raft would take the leader's unreplicated entry for the founding entry.
-func TestFoundingEntryHasATermAboveThoseOfAllParticipants(t *testing.T) {
+// Node 3 leads a term of which node 1, the proposer, has not heard. Only the vote of node 2 records that term. If the
+// epoch entry reused it, Raft would take the leader's unreplicated entry for the epoch entry.
+func TestEpochEntryHasATermAboveThoseOfAllParticipants(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
-	founderDisk := group.stopReplica(1)
+	proposerDisk := group.stopReplica(1)
 	group.isDropped = func(message *pb.ReplicaMessage) bool {
 		kind := raftpb.MessageType(message.Raft.GetType())
 		return kind == raftpb.MsgApp || kind == raftpb.MsgPreVote && message.From == 2
@@ -23,7 +23,7 @@ func TestFoundingEntryHasATermAboveThoseOfAllParticipants(t *testing.T) {
 	unreplicated := group.replicas[3].self.log.getPosition()
 
 	group.cutLinks()
-	group.restartAsCopy(1, founderDisk)
+	group.restartAsCopy(1, proposerDisk)
 	group.restartAsCopy(2, group.stopReplica(2))
 	group.startEmpty(3)
 	group.requireSettled()

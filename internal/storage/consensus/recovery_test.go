@@ -21,7 +21,7 @@ func startCopiedGroup(t *testing.T) *scriptedGroup {
 	return group
 }
 
-func TestFoundingSurvivesAFaultOfAnyNodeAtAnyPoint(t *testing.T) {
+func TestQuorumRecoverySurvivesAFaultOfAnyNodeAtAnyPoint(t *testing.T) {
 	for name, restart := range map[string]func(*scriptedGroup, uint64, *raftlog.Log){
 		"crash":      (*scriptedGroup).restartReplica,
 		"copy":       (*scriptedGroup).restartAsCopy,
@@ -39,7 +39,7 @@ func TestFoundingSurvivesAFaultOfAnyNodeAtAnyPoint(t *testing.T) {
 	}
 }
 
-func TestFoundingReplacesTheEntryOfAnAbandonedFounder(t *testing.T) {
+func TestQuorumRecoveryReplacesTheEntryOfAnAbandonedProposer(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	group.isDropped = func(message *pb.ReplicaMessage) bool { return message.Raft != nil }
 	group.replicas[1].proposeRecord()
@@ -58,7 +58,7 @@ func TestFoundingReplacesTheEntryOfAnAbandonedFounder(t *testing.T) {
 	require.Len(t, group.findLeader().self.log.history.Epochs, 2)
 }
 
-func TestFoundingWaitsUntilEveryRaftIDIsDurablyRetired(t *testing.T) {
+func TestQuorumRecoveryWaitsUntilEveryRaftIDIsDurablyRetired(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	group.replicas[3].isDiskStalled = true
 	group.restartAsCopy(1, group.stopReplica(1))
@@ -69,7 +69,7 @@ func TestFoundingWaitsUntilEveryRaftIDIsDurablyRetired(t *testing.T) {
 	group.requireSettled()
 }
 
-func TestFoundingWaitsForEveryMemberUnlessItIsAbandoned(t *testing.T) {
+func TestQuorumRecoveryWaitsForEveryMemberUnlessItIsAbandoned(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	group.stopReplica(1)
 	group.stopReplica(2)
@@ -86,7 +86,7 @@ func TestFoundingWaitsForEveryMemberUnlessItIsAbandoned(t *testing.T) {
 	group.requireSettled()
 }
 
-func TestLastReplicaFoundsAGroupOnOtherNodesAndLeaves(t *testing.T) {
+func TestLastReplicaStartsAGroupOnOtherNodesAndLeaves(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	groupID := group.replicas[3].GetStatus().GroupID
 	group.stopReplica(1)
@@ -99,7 +99,7 @@ func TestLastReplicaFoundsAGroupOnOtherNodesAndLeaves(t *testing.T) {
 }
 
 // Nodes 1 to 4 have left, and are cut off with outdated placements.
-func TestStaleReplicaFoundsNothingWithItsFormerPeers(t *testing.T) {
+func TestStaleReplicaStartsNoEpochWithItsFormerPeers(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	stale := group.stopReplica(1)
 	for i, nodeIDs := range [][]uint64{{4, 2, 3}, {4, 5, 3}, {4, 5, 6}, {7, 5, 6}} {
@@ -121,7 +121,7 @@ func TestStaleReplicaFoundsNothingWithItsFormerPeers(t *testing.T) {
 	group.requireSettled()
 }
 
-func TestDisksThatReturnAfterAFoundingElectNoLeaderOfTheOldEpoch(t *testing.T) {
+func TestDisksThatReturnAfterAQuorumRecoveryElectNoLeaderOfTheOldEpoch(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3, 4, 5)
 	disks := []*raftlog.Log{group.stopReplica(3), group.stopReplica(4), group.stopReplica(5)}
 	group.startEmpty(3, 4, 5)

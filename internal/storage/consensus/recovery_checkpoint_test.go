@@ -25,7 +25,7 @@ func (group *scriptedGroup) startFetch(disk *raftlog.Log) *Checkpoint {
 	return &Checkpoint{AppliedIndex: leader.applier.appliedIndex, SourceTerm: term, History: history}
 }
 
-func TestFoundingKeepsTheEntriesOfAFetchedCheckpoint(t *testing.T) {
+func TestQuorumRecoveryKeepsTheEntriesOfAFetchedCheckpoint(t *testing.T) {
 	for _, condition := range []string{"lagging", "empty", "lost state machine"} {
 		t.Run(condition, func(t *testing.T) {
 			group := startScriptedGroup(t, 1, 2, 3)
@@ -45,11 +45,11 @@ func TestFoundingKeepsTheEntriesOfAFetchedCheckpoint(t *testing.T) {
 				return follower.GetStatus().LastIndex == checkpoint.AppliedIndex
 			}))
 			group.acceptLoss(3)
-			isFounded := func() bool { return len(follower.self.log.history.Epochs) == 2 }
-			require.True(t, group.runUntil(5*ticksPerSecond, isFounded))
-			founding := getLast(follower.self.log.history.Epochs)
-			require.Equal(t, checkpoint.AppliedIndex+1, founding.Index)
-			require.Greater(t, founding.Term, checkpoint.SourceTerm)
+			hasNewEpoch := func() bool { return len(follower.self.log.history.Epochs) == 2 }
+			require.True(t, group.runUntil(5*ticksPerSecond, hasNewEpoch))
+			epoch := getLast(follower.self.log.history.Epochs)
+			require.Equal(t, checkpoint.AppliedIndex+1, epoch.Index)
+			require.Greater(t, epoch.Term, checkpoint.SourceTerm)
 
 			fetchers := []*checkpointFetcher{group.replicas[1].fetcher, group.replicas[2].fetcher}
 			require.True(t, group.runUntil(5*ticksPerSecond, func() bool {
@@ -64,8 +64,8 @@ func TestFoundingKeepsTheEntriesOfAFetchedCheckpoint(t *testing.T) {
 	}
 }
 
-// The founder may already have appended its entry, which the installed checkpoint would contradict.
-func TestCheckpointThatArrivesDuringAFoundingDoesNotStopTheShard(t *testing.T) {
+// The proposer may already have appended its entry, which the installed checkpoint would contradict.
+func TestCheckpointThatArrivesDuringAQuorumRecoveryDoesNotStopTheShard(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	olderDisk := group.cloneDisk(group.replicas[1].disk)
 	checkpoint := group.startFetch(group.stopReplica(3))
@@ -94,7 +94,7 @@ func TestAReplicaThatForgetsItsCheckpointInARestartWaitsForTheMissingLogs(t *tes
 	group.requireWaiting("the logs of servers [1 2] are missing")
 }
 
-func TestCheckpointIsNotInstalledBeforeASecondFoundingIfTheFirstReplacedItsEntries(t *testing.T) {
+func TestCheckpointIsNotInstalledBeforeASecondQuorumRecoveryIfTheFirstReplacedItsEntries(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	olderDisk := group.cloneDisk(group.replicas[1].disk)
 	checkpoint := group.startFetch(group.stopReplica(3))
