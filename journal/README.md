@@ -38,6 +38,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [model-attempts](model-attempts.md): idempotency keys that follow the body, and which failures count as billed.
 - [stable-prompts](stable-prompts.md): dropping memories in batches, revisions of the adapter, and the cached share.
 - [openai-adapter](openai-adapter.md): refusing ambiguous replies and detecting truncated prompts.
+- [model-addresses](model-addresses.md): expiring busy connections, and an endpoint for each address of a name.
 - [cut-prompts](cut-prompts.md): measuring a server's context with probes instead of guessing it from round numbers.
 
 ## Workers and the network

@@ -520,7 +520,9 @@ type AnnouncedCall struct {
 	// The call succeeded and occupies no slot.
 	Finished bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
 	// Task.url_index.
-	UrlIndex      int32 `protobuf:"varint,8,opt,name=url_index,json=urlIndex,proto3" json:"url_index,omitempty"`
+	UrlIndex int32 `protobuf:"varint,8,opt,name=url_index,json=urlIndex,proto3" json:"url_index,omitempty"`
+	// Task.model_address.
+	ModelAddress  string `protobuf:"bytes,50,opt,name=model_address,json=modelAddress,proto3" json:"model_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *AnnouncedCall) GetUrlIndex() int32 {
 		return x.UrlIndex
 	}
 	return 0
+}
+
+func (x *AnnouncedCall) GetModelAddress() string {
+	if x != nil {
+		return x.ModelAddress
+	}
+	return ""
 }
 
 type CallReport struct {
@@ -959,6 +968,8 @@ type Task struct {
 	Recheck bool `protobuf:"varint,10,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	// The index in Model.urls of the URL to call.
 	UrlIndex int32 `protobuf:"varint,14,opt,name=url_index,json=urlIndex,proto3" json:"url_index,omitempty"`
+	// For a dns+ URL, the IP address to call, or empty. The worker ignores one that it has not itself resolved.
+	ModelAddress string `protobuf:"bytes,50,opt,name=model_address,json=modelAddress,proto3" json:"model_address,omitempty"`
 	// Unless empty, the task makes no call: its record is that of the response {}, with this error. The
 	// record is dropped if the session ends, so that only the coordinator that has counted it can have it saved.
 	SkipError     string `protobuf:"bytes,40,opt,name=skip_error,json=skipError,proto3" json:"skip_error,omitempty"`
@@ -1080,6 +1091,13 @@ func (x *Task) GetUrlIndex() int32 {
 	return 0
 }
 
+func (x *Task) GetModelAddress() string {
+	if x != nil {
+		return x.ModelAddress
+	}
+	return ""
+}
+
 func (x *Task) GetSkipError() string {
 	if x != nil {
 		return x.SkipError
@@ -1129,14 +1147,15 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\fCachedValues\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x16\n" +
 	"\x06agents\x18\x02 \x03(\x05R\x06agents\x12\x14\n" +
-	"\x05steps\x18\x03 \x03(\x05R\x05steps\"\xa4\x01\n" +
+	"\x05steps\x18\x03 \x03(\x05R\x05steps\"\xc9\x01\n" +
 	"\rAnnouncedCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x1b\n" +
-	"\turl_index\x18\b \x01(\x05R\burlIndex\"\xd3\x05\n" +
+	"\turl_index\x18\b \x01(\x05R\burlIndex\x12#\n" +
+	"\rmodel_address\x182 \x01(\tR\fmodelAddress\"\xd3\x05\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -1177,7 +1196,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	" \x01(\bR\visHeartbeat\x12\x1b\n" +
 	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
 	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
-	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\x84\x03\n" +
+	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xa9\x03\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -1194,7 +1213,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\arecheck\x18\n" +
 	" \x01(\bR\arecheck\x12\x1b\n" +
-	"\turl_index\x18\x0e \x01(\x05R\burlIndex\x12\x1d\n" +
+	"\turl_index\x18\x0e \x01(\x05R\burlIndex\x12#\n" +
+	"\rmodel_address\x182 \x01(\tR\fmodelAddress\x12\x1d\n" +
 	"\n" +
 	"skip_error\x18( \x01(\tR\tskipError*\xc0\x01\n" +
 	"\aOutcome\x12\x15\n" +

@@ -79,7 +79,8 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 		CallID: message.GetCallId(), Run: uid, AgentStep: step, Shard: step.Agent.GetShard(session.link.ShardCount),
 		Generation: generation, Predicted: message.GetPredicted(), Recheck: message.GetRecheck(),
 		PublicStep: input.State.Public.Step, PrivateStep: input.Private.Step, URLIndex: message.GetUrlIndex(),
-		ModelDigest: settings.modelDigest, ModelChanges: settings.GetModelChanges(), Description: settings.Run,
+		ModelAddress: message.GetModelAddress(),
+		ModelDigest:  settings.modelDigest, ModelChanges: settings.GetModelChanges(), Description: settings.Run,
 		QueuedBytes: input.AllocatedBytes, HasBatchedReport: session.messageIntervalMicroseconds.Load() > 0,
 		Payload: task,
 	}
@@ -195,6 +196,7 @@ func (task *task) callModel(request *request) (model.Result, error) {
 		AgentFinder:    task,
 		LifeFinder:     task,
 		URLIndex:       int(task.URLIndex),
+		ModelAddress:   task.ModelAddress,
 		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant),
 		Token:          strconv.FormatUint(task.CallID, 16),
 		PreviousError:  task.previousError,

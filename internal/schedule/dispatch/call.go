@@ -137,6 +137,7 @@ func (run *Run) startCall(
 	run.recordStart(now, started)
 
 	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step, URLIndex: target.URLIndex}
+	start.ModelAddress = target.GetIPAddress()
 	start.KeptInput = run.addCandidate(started)
 	if retry != nil {
 		started.hasWitness, start.SkipError = run.hasWitness(retry, started.getPathKey()), retry.skipError

@@ -58,6 +58,8 @@ type Start struct {
 	world.AgentStep
 	// URLIndex is the index in Model.Urls of the endpoint to call.
 	URLIndex int32
+	// ModelAddress is that of pb.Task.
+	ModelAddress string
 	// KeyVariant is 0, except where the attempt needs its own idempotency key.
 	KeyVariant    uint64
 	PreviousError string

@@ -21,7 +21,8 @@ func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, annou
 	run := dispatcher.findRun(world.RunUID(announced.GetRunUid()))
 	if run != nil && run.acceptAnnouncedAgent(adopted.Agent) {
 		run.activate()
-		adopted.run, adopted.endpoint = run, run.routes.FindEndpoint(announced.GetUrlIndex(), &worker.Worker)
+		adopted.run = run
+		adopted.endpoint = run.routes.FindEndpoint(announced.GetUrlIndex(), announced.GetModelAddress(), &worker.Worker)
 	}
 	if !announced.GetFinished() {
 		dispatcher.admitCall(now, adopted)

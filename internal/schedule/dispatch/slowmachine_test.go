@@ -37,7 +37,7 @@ func newDegradedCluster(
 	cluster.runUntil(func() bool { return cluster.run.GetLowestClock() >= 2 })
 	require.NotZero(t, cluster.run.ready.GetNextMoveTime(), "moves were never paced")
 	cluster.addedLatencies = map[WorkerID]time.Duration{0: latency}
-	return cluster, cluster.run.routes.FindEndpoint(0, &cluster.workers[0].Worker)
+	return cluster, cluster.run.routes.FindEndpoint(0, "", &cluster.workers[0].Worker)
 }
 
 func TestAgentsLeaveAMachineAtOnceWhenItsEndpointIsDown(t *testing.T) {

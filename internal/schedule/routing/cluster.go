@@ -24,6 +24,7 @@ type Cluster struct {
 	endpoints     map[endpointKey]*Endpoint
 	tables        []*Table
 	newController admission.Factory
+	addresses     AddressesByHost
 }
 
 // machine groups the workers that share a loopback interface.

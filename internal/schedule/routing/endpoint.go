@@ -14,12 +14,14 @@ import (
 // set their limits for each model, and gateways send each model to other servers.
 type endpointKey struct {
 	url, machine, modelName string
+	// ipAddress is one of the addresses of a dns+ URL, or empty.
+	ipAddress string
 	// occurrence counts the equal URLs before this one in Model.Urls. Workers may give each its own credentials.
 	occurrence int
 }
 
 func (key endpointKey) computeHash() uint64 {
-	identity := key.machine + " " + key.url
+	identity := key.machine + key.ipAddress + " " + key.url
 	if key.occurrence > 0 {
 		identity += " " + strconv.Itoa(key.occurrence)
 	}
@@ -43,7 +45,8 @@ type Endpoint struct {
 	// ProgressTime is that of the latest success of a call that started within the window.
 	ProgressTime time.Duration
 
-	controller admission.Controller
+	awaitsLookup bool
+	controller   admission.Controller
 	// limits is the controller's latest result.
 	limits     admission.Limits
 	fixedLimit *fixedLimit
@@ -101,7 +104,7 @@ func (endpoint *Endpoint) ImportLimits(now time.Duration, state *pb.EndpointLimi
 // canStartCall reports whether the limits admit a call now, and a worker can take it.
 func (endpoint *Endpoint) canStartCall(now time.Duration, isPrefetch bool) bool {
 	limits := &endpoint.limits
-	if !limits.AdmitsCall(now, endpoint.RunningCount) || !endpoint.fixedLimit.admitsCall() {
+	if endpoint.awaitsLookup || !limits.AdmitsCall(now, endpoint.RunningCount) || !endpoint.fixedLimit.admitsCall() {
 		return false
 	}
 	if isPrefetch {

@@ -38,7 +38,7 @@ func (table *Table) SetPaused(isPaused bool) {
 func (cluster *Cluster) applyFixedLimits() {
 	limits := map[endpointKey]*fixedLimit{}
 	for _, endpoint := range cluster.endpoints {
-		key := endpointKey{url: endpoint.url, machine: endpoint.machine}
+		key := endpointKey{url: endpoint.url, machine: endpoint.machine, ipAddress: endpoint.ipAddress}
 		if address, err := url.Parse(endpoint.url); err == nil {
 			key.url = settings.FormatEndpointIdentity(address)
 		}

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -58,6 +59,9 @@ type health struct {
 	fastModelTime    time.Duration
 	// lastAnsweredID is that of the newest call that succeeded.
 	lastAnsweredID uint64
+	// An endpoint that joins a busy run answers its shortest calls first, which would make the others look slow. It is
+	// not typical until warmupDuration, their longest latency, has passed since firstStartTime. That is then set to 0.
+	warmupDuration, firstStartTime time.Duration
 }
 
 // GetCondition returns the result of the latest CheckHealth of any table.
@@ -127,6 +131,10 @@ func (health *health) observeOutcome(
 		if end.IsStartTimeKnown {
 			health.lastAnsweredID = max(health.lastAnsweredID, callID)
 			health.addLatency(now-end.StartTime, modelLatency)
+			health.firstStartTime = cmp.Or(health.firstStartTime, end.StartTime)
+			if now-health.firstStartTime >= health.warmupDuration {
+				health.warmupDuration = 0
+			}
 		}
 	}
 	health.ResponseGap = ResponseGap{StartTime: now}
@@ -151,8 +159,9 @@ func (health *health) addLatency(latency, modelLatency time.Duration) {
 // GetTypicalLatency returns the lower median of the endpoints' mean latencies, or 0.
 func (table *Table) GetTypicalLatency() time.Duration {
 	var latencies []time.Duration
+	hasWarmRoute := slices.ContainsFunc(table.routes, func(route Route) bool { return route.warmupDuration == 0 })
 	for _, route := range table.routes {
-		if route.meanLatency.SampleCount >= minLatencySamples {
+		if route.meanLatency.SampleCount >= minLatencySamples && (route.warmupDuration == 0 || !hasWarmRoute) {
 			latencies = append(latencies, time.Duration(route.meanLatency.Value))
 		}
 	}

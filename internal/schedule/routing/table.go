@@ -11,11 +11,14 @@ import (
 	"outstep/internal/world"
 )
 
-// Table has the routes of one run: one for each URL, and for a loopback URL one on each machine.
+// Table has the routes of one run: one for each URL, for a dns+ URL one for each address, and for a loopback URL one
+// on each machine.
 type Table struct {
 	cluster *Cluster
 	model   *pb.Model
 	routes  []Route
+	// addresses are those from which routes was built.
+	addresses AddressesByHost
 	// byEndpoint indexes routes.
 	byEndpoint map[*Endpoint]Route
 	version    int32
@@ -42,19 +45,29 @@ func (table *Table) HasHealthyRoute() bool { return table.hasHealthyRoute }
 // HasSaturatedRoute is a result of CheckHealth.
 func (table *Table) HasSaturatedRoute() bool { return table.hasSaturatedRoute }
 
-// SetModel rebuilds the routes if the URLs or the model's name have changed.
+// SetModel rebuilds the routes if the URLs, their addresses or the model's name have changed.
 func (table *Table) SetModel(model *pb.Model) {
 	hasNewEndpoints := table.version == 0 || !slices.Equal(model.GetUrls(), table.model.GetUrls()) ||
 		model.GetOpenai().GetModel() != table.model.GetOpenai().GetModel()
 	table.model = model
-	if !hasNewEndpoints {
+	if !hasNewEndpoints && !table.HasStaleAddresses() {
 		table.cluster.applyFixedLimits()
 		return
 	}
+	var longestLatency time.Duration
+	for _, route := range table.routes {
+		longestLatency = max(longestLatency, route.longestLatency)
+	}
 	table.routes, table.dueProbes, table.hasHealthyRoute = nil, nil, false
+	table.addresses = table.cluster.selectAddresses(model)
 	table.addRoutes(nil)
 	for _, name := range slices.Sorted(maps.Keys(table.cluster.machines)) {
 		table.addRoutes(table.cluster.machines[name])
+	}
+	for _, route := range table.routes {
+		if route.meanLatency.SampleCount == 0 {
+			route.warmupDuration = longestLatency
+		}
 	}
 	table.indexRoutes()
 	table.cluster.deleteUnusedEndpoints()
@@ -66,14 +79,16 @@ func (table *Table) addRoutes(host *machine) {
 	if len(urls) == 0 {
 		urls = []string{""} // a planned run has no URL
 	}
-	occurrenceCounts := map[string]int{}
-	for index, address := range urls {
+	targets, occurrenceCounts := table.listTargets(urls), map[endpointKey]int{}
+	for _, target := range targets {
+		index, address := target.urlIndex, target.url
 		if isLoopbackURL(address) != (host != nil) {
 			continue
 		}
 		key, pool := endpointKey{url: address, modelName: table.model.GetOpenai().GetModel()}, &cluster.pool
-		key.occurrence = occurrenceCounts[address]
-		occurrenceCounts[address]++
+		key.ipAddress = target.ipAddress
+		occurrenceCounts[key]++
+		key.occurrence = occurrenceCounts[key] - 1
 		if host != nil {
 			key.machine, pool = host.name, &host.pool
 		}
@@ -87,9 +102,10 @@ func (table *Table) addRoutes(host *machine) {
 				shared: pool, pool: &pool.workerPool, controller: cluster.newController(peer),
 			}
 		}
+		cluster.endpoints[key].awaitsLookup = target.awaitsLookup
 		// A user who limits the concurrency has stated what the service can take.
 		cluster.endpoints[key].UpdateController(func(controller admission.Controller) {
-			controller.AssumeCapacity(float64(table.model.GetMaxConcurrentCalls()) / float64(len(urls)))
+			controller.AssumeCapacity(float64(table.model.GetMaxConcurrentCalls()) / float64(len(targets)))
 		})
 		urlHash := world.ComputeDigest([]byte(address + " " + key.modelName))
 		added := Route{cluster.endpoints[key], table, &routeState{}, int32(index), urlHash}
@@ -115,10 +131,10 @@ func (table *Table) FindRoute(endpoint *Endpoint) (Route, bool) {
 	return route, ok
 }
 
-// FindEndpoint returns the endpoint that the worker calls for an index of Model.Urls, or nil.
-func (table *Table) FindEndpoint(urlIndex int32, worker *Worker) *Endpoint {
+// FindEndpoint returns the endpoint that the worker calls for an index of Model.Urls and an address, or nil.
+func (table *Table) FindEndpoint(urlIndex int32, ipAddress string, worker *Worker) *Endpoint {
 	for _, candidate := range table.routes {
-		if candidate.URLIndex == urlIndex && candidate.IsReachableFrom(worker) {
+		if candidate.URLIndex == urlIndex && candidate.ipAddress == ipAddress && candidate.IsReachableFrom(worker) {
 			return candidate.Endpoint
 		}
 	}

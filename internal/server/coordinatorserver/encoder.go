@@ -92,8 +92,9 @@ func (encoder *messageEncoder) encodeTasks(
 			CallId: uint64(task.Call), RunUid: uint64(task.Run), Agent: int32(task.Agent), Step: int32(task.Step),
 			KeyVariant: task.KeyVariant, PreviousError: task.PreviousError, Predicted: task.Predicted,
 			Recheck: task.Recheck, Generation: task.Generation, UrlIndex: task.URLIndex, Input: input,
-			IsReplay:  task.IsReplay,
-			SkipError: task.SkipError,
+			ModelAddress: task.ModelAddress,
+			IsReplay:     task.IsReplay,
+			SkipError:    task.SkipError,
 		}
 	}
 	return runs, buffer.tasks[:index]

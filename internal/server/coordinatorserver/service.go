@@ -85,6 +85,7 @@ func (service *Service) coordinateTerm(ctx context.Context, term uint64) error {
 	slog.Info("coordinator started", "term", term)
 	service.setDriver(driver)
 	defer service.setDriver(nil)
+	driver.startResolver()
 	go driver.monitorServers()
 	go driver.detectCrashedWorkers(len(driver.core.ListAwaitedWorkers()))
 	err = driver.runLoop()

@@ -14,7 +14,7 @@ func (table *Table) BuildAnnouncement() *pb.Announcement {
 	for _, call := range table.listCalls(func(*call) bool { return true }) {
 		announced = append(announced, &pb.AnnouncedCall{
 			CallId: call.CallID, RunUid: uint64(call.Run), Agent: int32(call.Agent), Step: int32(call.Step),
-			Finished: call.phase == phaseReported, UrlIndex: call.URLIndex,
+			Finished: call.phase == phaseReported, UrlIndex: call.URLIndex, ModelAddress: call.ModelAddress,
 		})
 	}
 	table.sessionNumber++

@@ -50,6 +50,7 @@ type Task struct {
 	Generation         uint64
 	Predicted, Recheck bool
 	URLIndex           int32
+	ModelAddress       string
 	// HasBatchedReport is set if the driver waits between its messages, which it does only under a backlog.
 	HasBatchedReport bool
 

@@ -55,11 +55,11 @@ func TestDial_SpreadsConnectionsOverTheAddressesThatAccept(t *testing.T) {
 	lookUp := func(context.Context, string, string) ([]netip.Addr, error) {
 		return []netip.Addr{netip.MustParseAddr("::ffff:127.0.0.1"), netip.MustParseAddr("127.0.0.2")}, nil
 	}
+	chooser, dialer := &addressDialer{lookUp: lookUp}, net.Dialer{Timeout: time.Minute}
 	countAddresses := func() int {
 		reached := map[string]bool{}
-		for range 50 {
-			dialer := net.Dialer{Timeout: time.Minute}
-			dialed, err := dialRandomAddress(t.Context(), dialer, lookUp, "tcp", first.Addr().String())
+		for range 30 {
+			dialed, err := chooser.dialAddress(t.Context(), dialer, "tcp", first.Addr().String())
 			require.NoError(t, err)
 			reached[dialed.RemoteAddr().String()] = true
 			dialed.Close()
@@ -67,6 +67,22 @@ func TestDial_SpreadsConnectionsOverTheAddressesThatAccept(t *testing.T) {
 		return len(reached)
 	}
 	require.Equal(t, 2, countAddresses())
-	second.Close()
+	chooser.required = netip.MustParseAddr("127.0.0.2")
 	require.Equal(t, 1, countAddresses())
+	second.Close()
+	_, err = chooser.dialAddress(t.Context(), dialer, "tcp", first.Addr().String())
+	require.ErrorContains(t, err, "127.0.0.2", "the failure must count against that address")
+	chooser = &addressDialer{lookUp: lookUp, required: netip.MustParseAddr("127.0.0.3")}
+	require.Equal(t, 1, countAddresses(), "the name lacks the required address, and one of its own refuses")
+}
+
+func TestCall_SendsADNSURLTheCredentialsOfItsPlainForm(t *testing.T) {
+	spec, requests := startCompletionService(t, greeting)
+	variables := environment{apiKeyVariable: testAPIKey, baseURLVariable: spec.Model.Urls[0]}
+	spec.Model.Urls[0] = "dns+" + spec.Model.Urls[0]
+	attempt := newTestAttempt()
+	attempt.ModelAddress = "127.0.0.3" // which the host does not have
+	_, err := newTestCaller(t, spec, variables).Call(t.Context(), attempt)
+	require.NoError(t, err)
+	require.Equal(t, "Bearer "+testAPIKey, (<-requests).Header.Get("Authorization"))
 }

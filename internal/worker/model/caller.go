@@ -36,6 +36,8 @@ type Attempt struct {
 	LifeFinder LifeFinder
 	// URLIndex selects one of the model's URLs, modulo their number.
 	URLIndex int
+	// ModelAddress is that of pb.Task.
+	ModelAddress string
 	// IdempotencyKey is the result of FormatIdempotencyKey. The header adds a digest of the body.
 	IdempotencyKey string
 	// Token is the Outstep-Attempt header.

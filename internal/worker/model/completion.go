@@ -39,10 +39,11 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		}
 	})
 	var body []byte
+	contexts := target.getContexts(attempt.ModelAddress)
 	if pending != nil {
 		defer pending.EndProbe()
 		attempt.waitForProbes(ctx, func(mayWait bool) <-chan struct{} {
-			return pending.PlanProbe(&target.contexts, mayWait)
+			return pending.PlanProbe(contexts, mayWait)
 		})
 		attempt.runOnProcessor(func() { body, err = pending.EncodeRequest() })
 	}
@@ -56,9 +57,9 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	received, failure := caller.postRequest(ctx, target, attempt, body, world.ComputeDigest(body))
 	if failure != nil {
 		if failure.Outcome == pb.Outcome_OUTCOME_UNREACHABLE {
-			target.contexts.ResetBounds()
+			contexts.ResetBounds()
 		} else if failure.Status == 0 && ctx.Err() == nil { // The connection was lost.
-			target.resetLimiter.Do(target.contexts.ResetBounds)
+			target.resetLimiter.Do(contexts.ResetBounds)
 		}
 		explainErrorResponse(target, pending, failure)
 		failure.Usage = openai.ParseUsage(failure.Response)

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -38,7 +37,7 @@ const (
 // connection and a lost connection costs one call.
 var httpTransport = &http.Transport{
 	Proxy:                  http.ProxyFromEnvironment,
-	DialContext:            dialConnection,
+	DialContext:            (&addressDialer{lookUp: net.DefaultResolver.LookupNetIP}).dialConnection,
 	TLSHandshakeTimeout:    connectTimeout,
 	MaxIdleConnsPerHost:    1 << 20, // the slot count is the effective limit
 	IdleConnTimeout:        idleTimeout,
@@ -68,16 +67,16 @@ type connection struct {
 	isPathLost              atomic.Bool
 }
 
-func dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
+func (chooser *addressDialer) dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: net.KeepAliveConfig{
 		Enable: true, Idle: keepaliveIdle, Interval: pathProbePeriod,
 		Count: int((pathTimeout - keepaliveIdle) / pathProbePeriod),
 	}}
-	dialed, err := dialRandomAddress(ctx, dialer, net.DefaultResolver.LookupNetIP, network, address)
+	dialed, err := chooser.dialAddress(ctx, dialer, network, address)
 	if err != nil {
 		return nil, err
 	}
-	opened := &connection{Conn: dialed, expiryTime: time.Now().Add(minLifetime + rand.N(minLifetime/2))}
+	opened := &connection{Conn: dialed, expiryTime: time.Now().Add(chooser.chooseLifetime(dialed))}
 	time.AfterFunc(pathProbePeriod, opened.checkPath)
 	return opened, nil
 }

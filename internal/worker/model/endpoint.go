@@ -3,6 +3,7 @@ package model
 import (
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +26,16 @@ type endpoint struct {
 type endpointState struct {
 	// hasPermanentError is set while the latest attempt to connect failed for a reason that no retry removes.
 	hasPermanentError atomic.Bool
-	contexts          openai.ContextWindows
+	urlIndex          int
+	// contextsByAddress maps an Attempt.ModelAddress to its *openai.ContextWindows.
+	contextsByAddress sync.Map
 	// resetLimiter keeps a network that often loses connections from causing as many probes.
 	resetLimiter rate.Sometimes
+}
+
+func (state *endpointState) getContexts(modelAddress string) *openai.ContextWindows {
+	contexts, _ := state.contextsByAddress.LoadOrStore(modelAddress, &openai.ContextWindows{URLIndex: state.urlIndex})
+	return contexts.(*openai.ContextWindows)
 }
 
 // endpointList provides the endpoints of a run. It is safe for concurrent use.
@@ -54,9 +62,8 @@ func newEndpointList(model *pb.Model, options Options) (*endpointList, error) {
 	}
 	list := &endpointList{model: model, options: options, headersFile: file}
 	for index := range model.GetUrls() {
-		list.states = append(list.states, &endpointState{
-			contexts: openai.ContextWindows{URLIndex: index}, resetLimiter: rate.Sometimes{Interval: time.Minute},
-		})
+		state := &endpointState{urlIndex: index, resetLimiter: rate.Sometimes{Interval: time.Minute}}
+		list.states = append(list.states, state)
 	}
 	if _, err := list.resolveEndpoints(); err != nil {
 		return nil, err

@@ -96,7 +96,8 @@ func (caller *Caller) postRequest(
 		Method: http.MethodPost, URL: target.url, Header: caller.buildHeader(target, attempt, digest),
 		Body: io.NopCloser(reader), ContentLength: reader.Size(),
 	}
-	answer, err := httpTransport.RoundTrip(request.WithContext(httptrace.WithClientTrace(exchangeCtx, trace)))
+	transport := getTransport(attempt.ModelAddress)
+	answer, err := transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(exchangeCtx, trace)))
 	if err != nil && isExpired.Load() { // Nothing was sent.
 		return caller.postRequest(ctx, target, attempt, body, digest)
 	} else if err != nil {

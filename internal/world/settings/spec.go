@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strings"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -153,9 +154,12 @@ func ParseModelURL(address string) (*url.URL, error) {
 	return ParseHTTPURL(address)
 }
 
-// ParseHTTPURL is ParseModelURL without the form worker://NAME.
+// ParseHTTPURL is ParseModelURL without the form worker://NAME. It removes dns+ from the scheme.
 func ParseHTTPURL(address string) (*url.URL, error) {
 	parsed, err := url.Parse(address)
+	if err == nil {
+		parsed.Scheme = strings.TrimPrefix(parsed.Scheme, dnsSchemePrefix)
+	}
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" {
 		return nil, errors.New("must have the form http://HOST[:PORT]/PATH or https://HOST[:PORT]/PATH")
 	}

@@ -1,0 +1,13 @@
+package coordinator
+
+import "outstep/internal/schedule/routing"
+
+// ModelHostsResolved carries the addresses of the hosts of ListModelHosts. The Core keeps Addresses.
+type ModelHostsResolved struct{ Addresses routing.AddressesByHost }
+
+func (event ModelHostsResolved) applyTo(core *Core) {
+	core.dispatcher.SetModelAddresses(event.Addresses)
+}
+
+// ListModelHosts returns the host names whose addresses the driver must report whenever they change.
+func (core *Core) ListModelHosts() []string { return core.dispatcher.ListModelHosts() }
