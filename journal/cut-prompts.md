@@ -31,8 +31,12 @@ kinds of server. It ran once with 400 seeds for each kind. Its first runs found 
 - The end of a bisection was taken to mean that the server refuses. A server that halves a prompt until it fits ends it too, with a different count each time.
 - A probe's count plus its cached tokens was accepted as a second reading. For a halved and wholly cached prompt, that sum is exactly the true length.
 
-**A context that is lowered during the run** makes the measurements stale. A refused or lost connection therefore resets them, except for the size of a probe that
-got no answer, which could otherwise crash a server again and again. Behind a proxy no such sign exists. There, a count that is low for the prompt's length, or that stops
+**Real servers.** llama.cpp ran with `--context-shift` and a context of 1,536, directly and behind LiteLLM with `stream: true`. Both gave the same results. A prompt of
+1,162 tokens was saved after 8 calls. One of 1,484 tokens with a reply of 50 paused the run after 11 calls, although it had 2 tokens to spare. A prompt of 119 tokens
+took one call, and its streamed record equaled the other. Ollama and vLLM were not run.
+
+**A context that is lowered during the run** makes the measurements stale. A refused connection therefore resets them, as does one lost connection a minute, except for the size of a probe that
+got no answer, which could otherwise crash a server again and again. Behind a proxy no such sign exists, nor for servers with different contexts behind one URL. There, a count that is low for the prompt's length, or that stops
 growing, starts the exact test. With words as the only measure, a cut of 10% passed in a mock whose sentences differ in word length, so bytes are a second measure.
 
 **Remaining.** A cut that is smaller than the noise of those predictions passes, as does a shift during the reply. Prompts that grow past a lowered context
