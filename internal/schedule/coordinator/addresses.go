@@ -1,9 +1,9 @@
 package coordinator
 
-import "outstep/internal/schedule/routing"
+import "outstep/internal/schedule/dispatch"
 
 // ModelHostsResolved carries the addresses of the hosts of ListModelHosts. The Core keeps Addresses.
-type ModelHostsResolved struct{ Addresses routing.AddressesByHost }
+type ModelHostsResolved struct{ Addresses dispatch.AddressesByHost }
 
 func (event ModelHostsResolved) applyTo(core *Core) {
 	core.dispatcher.SetModelAddresses(event.Addresses)

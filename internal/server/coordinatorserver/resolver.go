@@ -12,7 +12,7 @@ import (
 
 	"outstep/internal/contexts"
 	"outstep/internal/schedule/coordinator"
-	"outstep/internal/schedule/routing"
+	"outstep/internal/schedule/dispatch"
 	"outstep/internal/world/settings"
 )
 
@@ -56,7 +56,7 @@ func (driver *driver) startResolver() {
 // resolveHosts forgets all other hosts. A host whose lookup fails keeps its addresses.
 func (resolver *hostResolver) resolveHosts(
 	ctx context.Context, now time.Time, timeout time.Duration, hosts []string,
-) routing.AddressesByHost {
+) dispatch.AddressesByHost {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	previous := resolver.lastSeenTimes
@@ -85,7 +85,7 @@ func (resolver *hostResolver) resolveHosts(
 		})
 	}
 	lookups.Wait()
-	addresses := routing.AddressesByHost{}
+	addresses := dispatch.AddressesByHost{}
 	for host, seenTimes := range resolver.lastSeenTimes {
 		addresses[host] = slices.Sorted(maps.Keys(seenTimes))
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/schedule/routing"
+	"outstep/internal/schedule/dispatch"
 )
 
 func TestResolver_KeepsAddressesThroughSubsetsAndFailures(t *testing.T) {
@@ -35,7 +35,7 @@ func TestResolver_KeepsAddressesThroughSubsetsAndFailures(t *testing.T) {
 		for _, text := range test.answer {
 			answer = append(answer, netip.MustParseAddr(text))
 		}
-		require.Equal(t, routing.AddressesByHost{"model.test": test.expected},
+		require.Equal(t, dispatch.AddressesByHost{"model.test": test.expected},
 			resolver.resolveHosts(t.Context(), now, time.Minute, []string{"model.test"}))
 	}
 	require.Empty(t, resolver.resolveHosts(t.Context(), now, time.Minute, nil))
