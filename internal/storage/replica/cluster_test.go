@@ -219,6 +219,9 @@ func (connection *testConnection) NewStream(
 	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
 	stream, err := connection.ClientConn.NewStream(ctx, description, method, options...)
+	if err == nil && description.ClientStreams {
+		_ = stream.Context() // As in transport.Connection, this keeps gRPC from reopening a stream without its sender.
+	}
 	if err == nil && method == rpc.ReplicationService_DeliverEntries_FullMethodName {
 		stream = lossyStream{stream, &connection.isEntrySocketDead}
 	}
