@@ -34,6 +34,7 @@ linters:
             - {pkg: outstep/internal/forkjoin, desc: *pure}
             - {pkg: outstep/internal/logbuffer, desc: *pure}
             - {pkg: outstep/internal/rpc, desc: *pure}
+            - {pkg: outstep/internal/sockets, desc: *pure}
             - {pkg: outstep/internal/watchedfile, desc: *pure}
         # These are the Makefile's SEQUENTIAL_PACKAGES, tests included.
         sequential:
@@ -87,6 +88,7 @@ linters:
             - "**/internal/filelimit/**"
             - "**/internal/forkjoin/**"
             - "**/internal/logbuffer/**"
+            - "**/internal/sockets/**"
             - "**/internal/watchedfile/**"
             - "!$test"
           deny: *other-layers

@@ -30,8 +30,9 @@ the first took longer to stop, the others correctly healed its replica onto the 
 of 2 s after the first stop did in 5 of 5. Healing is now off before the fourth node starts. On a starved machine, the moves of two
 neighboring tests also exceeded their timeout, so that file's long tests now run in virtual time.
 
-**Remaining.** The tests of `internal/worker` and `internal/rpc/routing` use real leases of 2 s and real probe timeouts, and can fail
-on a machine that starves them for that long.
+**Real leases.** The tests of `internal/worker` and `internal/rpc/routing` used real leases of 2 s and real probe timeouts, which a busy
+machine could exceed. They now run in virtual time on pipes, except for the one that freezes a process. The packages take 3.4 and 0.6 s instead of 12 and 6 s.
+The cost is that they use one processor, and that only the tests on real processes now run this code on TCP.
 
 **The harness's file system.** A server in a power-loss case stopped with "no such file" for a table's copy. The harness opened each new
 file a second time by name, and the store had removed it in between. It now duplicates the descriptor:

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,7 @@ import (
 	"outstep/internal/rpc/transport"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
-	"outstep/test/fixtures/loopback"
+	"outstep/test/fixtures/virtualtime"
 )
 
 const (
@@ -78,23 +79,28 @@ type fakeCluster struct {
 	routingChanged chan struct{}
 }
 
-func startFakeCluster(t testing.TB) *fakeCluster {
+func startFakeCluster(t testing.TB) *fakeCluster { return startFakeClusterOn(t, virtualtime.Listen) }
+
+func startFakeClusterOn(t testing.TB, listen func() (net.Listener, error)) *fakeCluster {
 	const capacity = 100
 	cluster := &fakeCluster{
 		t: t, route: &pb.ShardRoute{Leader: 1, Term: 1}, shardCount: 2, routingChanged: make(chan struct{}),
 		sessions: make(chan *fakeSession, capacity), saves: make(chan *fakeSave, capacity),
 		fetches: make(chan *fakeFetch, capacity), modelCalls: make(chan *modelCall, capacity),
 	}
-	service := loopback.NewServer(http.HandlerFunc(cluster.serveModel))
-	t.Cleanup(service.Close)
-	cluster.modelURL = service.URL
-
-	listen := func() net.Listener {
-		listener, err := loopback.Listen()
+	openListener := func() net.Listener {
+		listener, err := listen()
 		require.NoError(t, err)
 		return listener
 	}
-	peerListeners := map[uint64]net.Listener{1: listen(), 2: listen(), 3: listen()}
+	service := &httptest.Server{
+		Listener: openListener(), Config: &http.Server{Handler: http.HandlerFunc(cluster.serveModel)},
+	}
+	service.Start()
+	t.Cleanup(service.Close)
+	cluster.modelURL = service.URL
+
+	peerListeners := map[uint64]net.Listener{1: openListener(), 2: openListener(), 3: openListener()}
 	peerAddresses := map[uint64]string{}
 	for nodeID, listener := range peerListeners {
 		peerAddresses[nodeID] = listener.Addr().String()
@@ -103,7 +109,7 @@ func startFakeCluster(t testing.TB) *fakeCluster {
 	require.NoError(t, err)
 	t.Cleanup(func() { peers.Close() })
 	for nodeID := uint64(1); nodeID <= 3; nodeID++ {
-		node := &fakeNode{fakeCluster: cluster, id: nodeID, Listener: listen()}
+		node := &fakeNode{fakeCluster: cluster, id: nodeID, Listener: openListener()}
 		cluster.addresses = append(cluster.addresses, node.Addr().String())
 		router := routing.NewServerRouter(nodeID, peers, func() (*pb.Routing, <-chan struct{}) {
 			return &pb.Routing{Shards: make([]*pb.ShardRoute, 2)}, nil
@@ -136,9 +142,8 @@ func (cluster *fakeCluster) startWorker(limits calltable.Limits) (context.Cancel
 	return drain, result
 }
 
-// startSession starts a parallel test with a cluster and a worker that has joined it.
+// startSession starts a cluster and a worker that has joined it.
 func startSession(t *testing.T, limits calltable.Limits) (*fakeCluster, *fakeSession) {
-	t.Parallel()
 	cluster := startFakeCluster(t)
 	cluster.startWorker(limits)
 	for { // A relay wins if the coordinator answers late, and the worker then moves to the direct path by itself.

@@ -14,7 +14,7 @@ import (
 	"outstep/internal/rpc/inputcodec"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
-	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/virtualtime"
 )
 
 // newInputWithReferences returns an input of agent 0 whose values are all in shard 0.
@@ -30,26 +30,28 @@ func sendTaskWithReferences(session *fakeSession, callID uint64) {
 }
 
 func TestFetch_IsRetriedSharedAndCached(t *testing.T) {
-	cluster, session := startSession(t, calltable.Limits{})
-	sendTaskWithReferences(session, 1)
-	failing := receive(t, cluster.fetches)
-	// A task requests all of its values at once, so its fetch from shard 1 shows that it awaits those of shard 0.
-	input := newInputWithReferences()
-	input.Neighbors = append(input.Neighbors, world.Neighbor{Agent: 3, State: input.Neighbors[0].State})
-	session.sendTask(&pb.Task{CallId: 2}, input)
-	receive(t, cluster.fetches).result <- nil
-	failing.result <- errUnavailable
-	fetch := receive(t, cluster.fetches)
-	require.Len(t, fetch.request.Keys, 2)
-	require.Equal(t, session.generation, fetch.request.Generation)
-	fetch.result <- nil
-	for callID := range uint64(3) {
-		const additionalNeighbor = `,{"id":"d","x":0,"y":0,"public":[3,1,false]}`
-		require.Contains(t, strings.Replace(receive(t, cluster.modelCalls).body, additionalNeighbor, "", 1),
-			`"private":[0,3,true]},"neighbors":[{"id":"c","x":0,"y":0,"public":[2,1,false]}]`)
-		sendTaskWithReferences(session, 3+callID)
-	}
-	require.Empty(t, cluster.fetches)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		sendTaskWithReferences(session, 1)
+		failing := receive(t, cluster.fetches)
+		// A task requests all of its values at once, so its fetch from shard 1 shows that it awaits those of shard 0.
+		input := newInputWithReferences()
+		input.Neighbors = append(input.Neighbors, world.Neighbor{Agent: 3, State: input.Neighbors[0].State})
+		session.sendTask(&pb.Task{CallId: 2}, input)
+		receive(t, cluster.fetches).result <- nil
+		failing.result <- errUnavailable
+		fetch := receive(t, cluster.fetches)
+		require.Len(t, fetch.request.Keys, 2)
+		require.Equal(t, session.generation, fetch.request.Generation)
+		fetch.result <- nil
+		for callID := range uint64(3) {
+			const additionalNeighbor = `,{"id":"d","x":0,"y":0,"public":[3,1,false]}`
+			require.Contains(t, strings.Replace(receive(t, cluster.modelCalls).body, additionalNeighbor, "", 1),
+				`"private":[0,3,true]},"neighbors":[{"id":"c","x":0,"y":0,"public":[2,1,false]}]`)
+			sendTaskWithReferences(session, 3+callID)
+		}
+		require.Empty(t, cluster.fetches)
+	})
 }
 
 // sendTaskWithOneReference sends a task whose call id is privateStep.
@@ -60,74 +62,82 @@ func sendTaskWithOneReference(session *fakeSession, privateStep world.Step) {
 }
 
 func TestFetch_FailureIsReportedWithItsCause(t *testing.T) {
-	cluster, session := startSession(t, calltable.Limits{})
-	for _, code := range []codes.Code{codes.NotFound, codes.FailedPrecondition, codes.Internal, codes.DataLoss} {
-		sendTaskWithOneReference(session, world.Step(code))
-		receive(t, cluster.fetches).result <- status.Error(code, "block 7 is corrupt")
-		report := session.requireReport(uint64(code), pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
-		require.Regexp(t, `agent "a", step 5: cannot fetch a value from shard 0: .*block 7 is corrupt`, report.Error)
-	}
-	requireNoEvent(t, cluster.fetches)
-	require.Empty(t, cluster.modelCalls)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		for _, code := range []codes.Code{codes.NotFound, codes.FailedPrecondition, codes.Internal, codes.DataLoss} {
+			sendTaskWithOneReference(session, world.Step(code))
+			receive(t, cluster.fetches).result <- status.Error(code, "block 7 is corrupt")
+			report := session.requireReport(uint64(code), pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
+			require.Regexp(t, `agent "a", step 5: cannot fetch a value from shard 0: .*block 7 is corrupt`,
+				report.Error)
+		}
+		requireNoEvent(t, cluster.fetches)
+		require.Empty(t, cluster.modelCalls)
+	})
 }
 
 func TestFetch_RefusedValueFailsOnlyTheTasksThatNeedIt(t *testing.T) {
-	cluster, session := startSession(t, calltable.Limits{})
-	sendTaskWithOneReference(session, 1)
-	first := receive(t, cluster.fetches)
-	sendTaskWithOneReference(session, 2)
-	sendTaskWithOneReference(session, 3)
-	requireNoEvent(t, cluster.fetches) // Meanwhile both values join the next request.
-	first.result <- nil
-	receive(t, cluster.modelCalls)
-	go func() {
-		for fetch := range cluster.fetches {
-			if slices.ContainsFunc(fetch.request.Keys, func(key *pb.ValueKey) bool { return key.Step == 2 }) {
-				fetch.result <- status.Error(codes.DataLoss, "block 7 is corrupt")
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		sendTaskWithOneReference(session, 1)
+		first := receive(t, cluster.fetches)
+		sendTaskWithOneReference(session, 2)
+		sendTaskWithOneReference(session, 3)
+		requireNoEvent(t, cluster.fetches) // Meanwhile both values join the next request.
+		first.result <- nil
+		receive(t, cluster.modelCalls)
+		defer close(cluster.fetches) // The last fetch precedes the last model call.
+		go func() {
+			for fetch := range cluster.fetches {
+				if slices.ContainsFunc(fetch.request.Keys, func(key *pb.ValueKey) bool { return key.Step == 2 }) {
+					fetch.result <- status.Error(codes.DataLoss, "block 7 is corrupt")
+				}
+				close(fetch.result)
 			}
-			close(fetch.result)
-		}
-	}()
-	session.requireReport(2, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
-	require.Contains(t, receive(t, cluster.modelCalls).body, `"private":[0,3,true]`)
+		}()
+		session.requireReport(2, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
+		require.Contains(t, receive(t, cluster.modelCalls).body, `"private":[0,3,true]`)
+	})
 }
 
 func TestFetch_UnavailableShardIsReportedAndNoLongerAsked(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	cluster, session := startSession(t, calltable.Limits{})
-	sendTaskWithReferences(session, 1)
-	fetch := receive(t, cluster.fetches)
-	for range 3 {
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		sendTaskWithReferences(session, 1)
+		fetch := receive(t, cluster.fetches)
+		for range 3 {
+			fetch.result <- errUnavailable
+			fetch = receive(t, cluster.fetches)
+		}
+		report := session.requireReport(1, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
+		require.Regexp(t, `shard 0: no value within 10s: .*not the leader`, report.Error)
 		fetch.result <- errUnavailable
-		fetch = receive(t, cluster.fetches)
-	}
-	report := session.requireReport(1, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
-	require.Regexp(t, `shard 0: no value within 10s: .*not the leader`, report.Error)
-	fetch.result <- errUnavailable
-	requireNoEvent(t, cluster.fetches)
+		requireNoEvent(t, cluster.fetches)
+	})
 }
 
 func TestFetch_UsesEveryVoterAndLeavesAFailingFollower(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t)
-	cluster.changeRouting(func() { cluster.route = &pb.ShardRoute{Leader: 1, Term: 1, Voters: []uint64{1, 2, 3}} })
-	usedNodes := map[uint64]bool{}
-	for workerCount := 0; len(usedNodes) < 3; workerCount++ {
-		require.Less(t, workerCount, 90, "only nodes %v served values", usedNodes)
-		cluster.startWorker(calltable.Limits{})
-		sendTaskWithOneReference(receive(t, cluster.sessions), 1)
-		fetch := receive(t, cluster.fetches)
-		usedNodes[fetch.nodeID] = true
-		if fetch.nodeID == 2 { // Node 3 does not respond.
-			fetch.result <- errUnavailable
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		cluster.changeRouting(func() { cluster.route = &pb.ShardRoute{Leader: 1, Term: 1, Voters: []uint64{1, 2, 3}} })
+		usedNodes := map[uint64]bool{}
+		for workerCount := 0; len(usedNodes) < 3; workerCount++ {
+			require.Less(t, workerCount, 90, "only nodes %v served values", usedNodes)
+			cluster.startWorker(calltable.Limits{})
+			sendTaskWithOneReference(receive(t, cluster.sessions), 1)
+			fetch := receive(t, cluster.fetches)
+			usedNodes[fetch.nodeID] = true
+			if fetch.nodeID == 2 { // Node 3 does not respond.
+				fetch.result <- errUnavailable
+			}
+			if fetch.nodeID != 1 {
+				fetch = receive(t, cluster.fetches)
+				require.EqualValues(t, 1, fetch.nodeID)
+			}
+			fetch.result <- nil
+			receive(t, cluster.modelCalls)
 		}
-		if fetch.nodeID != 1 {
-			fetch = receive(t, cluster.fetches)
-			require.EqualValues(t, 1, fetch.nodeID)
-		}
-		fetch.result <- nil
-		receive(t, cluster.modelCalls)
-	}
+	})
 }
 
 // countMisses passes inputs through the cache of a one-slot worker, and returns the cache and the number of fetches.

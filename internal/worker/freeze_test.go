@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/test/fixtures/loopback"
 )
 
 // With serversVariable set, the test binary is a worker process.
@@ -29,7 +30,7 @@ func TestMain(m *testing.M) {
 
 func TestSession_FrozenWorkerStartsNoBufferedTask(t *testing.T) {
 	t.Parallel()
-	cluster := startFakeCluster(t)
+	cluster := startFakeClusterOn(t, loopback.Listen)
 	command := exec.CommandContext(t.Context(), os.Args[0])
 	command.Env = append(os.Environ(), serversVariable+"="+strings.Join(cluster.addresses, ","))
 	require.NoError(t, command.Start())

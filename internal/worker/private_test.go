@@ -11,6 +11,7 @@ import (
 	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
 	"outstep/internal/world/delta"
+	"outstep/test/fixtures/virtualtime"
 )
 
 // buildMemory returns a value of 10 KB whose first and last elements are given.
@@ -71,13 +72,15 @@ func startWithOwnResult(t *testing.T) (cluster *fakeCluster, session *fakeSessio
 }
 
 func TestPrivate_OwnSavedResultNeedsNoFetchEvenInTheNextSession(t *testing.T) {
-	cluster, session, own := startWithOwnResult(t)
-	session.end <- errUnavailable
-	receive(t, cluster.sessions).sendStep(9, referToValue(5, own))
-	record := cluster.answerCall(own, buildMemory("own", "next"))
-	require.EqualValues(t, 5, record.PrivateDelta.BaseStep)
-	require.EqualValues(t, 2, record.PrivateDelta.Depth)
-	require.Empty(t, cluster.fetches)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session, own := startWithOwnResult(t)
+		session.end <- errUnavailable
+		receive(t, cluster.sessions).sendStep(9, referToValue(5, own))
+		record := cluster.answerCall(own, buildMemory("own", "next"))
+		require.EqualValues(t, 5, record.PrivateDelta.BaseStep)
+		require.EqualValues(t, 2, record.PrivateDelta.Depth)
+		require.Empty(t, cluster.fetches)
+	})
 }
 
 func TestPrivate_OwnResultIsNotUsedWithoutProofThatItWasSaved(t *testing.T) {
@@ -87,12 +90,14 @@ func TestPrivate_OwnResultIsNotUsedWithoutProofThatItWasSaved(t *testing.T) {
 		"the winner kept the earlier value": referToValue(3, winner),
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster, session, _ := startWithOwnResult(t)
-			session.sendStep(6, reference)
-			require.Nil(t, cluster.answerFetch(winner))
-			record := cluster.answerCall(winner, buildMemory("win", "next"))
-			_, err := delta.ApplyRecord(nil, world.Value{Step: reference.Step, Bytes: winner}, record)
-			require.NoError(t, err)
+			virtualtime.Run(t, func(t *testing.T) {
+				cluster, session, _ := startWithOwnResult(t)
+				session.sendStep(6, reference)
+				require.Nil(t, cluster.answerFetch(winner))
+				record := cluster.answerCall(winner, buildMemory("win", "next"))
+				_, err := delta.ApplyRecord(nil, world.Value{Step: reference.Step, Bytes: winner}, record)
+				require.NoError(t, err)
+			})
 		})
 	}
 }
@@ -100,57 +105,67 @@ func TestPrivate_OwnResultIsNotUsedWithoutProofThatItWasSaved(t *testing.T) {
 func TestPrivate_WithoutADigestTheSavedDeltaDecides(t *testing.T) {
 	for _, winner := range []string{"own", "other"} {
 		t.Run(winner, func(t *testing.T) {
-			cluster, session, _ := startWithOwnResult(t)
-			initial, saved := buildMemory("one", "one"), buildMemory("own", "one")
-			if winner == "other" {
-				saved = buildMemory("one", "win")
-			}
-			session.sendStep(6, world.Value{Step: 5})
-			require.Equal(t, new(int32(0)), cluster.answerFetch(nil, initial, saved))
-			if winner == "other" {
-				require.Nil(t, cluster.answerFetch(initial, initial, saved))
-			}
-			cluster.answerCall(saved, saved)
+			virtualtime.Run(t, func(t *testing.T) {
+				cluster, session, _ := startWithOwnResult(t)
+				initial, saved := buildMemory("one", "one"), buildMemory("own", "one")
+				if winner == "other" {
+					saved = buildMemory("one", "win")
+				}
+				session.sendStep(6, world.Value{Step: 5})
+				require.Equal(t, new(int32(0)), cluster.answerFetch(nil, initial, saved))
+				if winner == "other" {
+					require.Nil(t, cluster.answerFetch(initial, initial, saved))
+				}
+				cluster.answerCall(saved, saved)
+			})
 		})
 	}
 }
 
 func TestPrivate_FetchedValueIsTrustedOnlyInItsGeneration(t *testing.T) {
-	cluster, session := startSession(t, calltable.Limits{})
-	for _, value := range [][]byte{buildMemory("before", "the rollback"), buildMemory("after", "the rollback")} {
-		session.sendStep(5, world.Value{Step: 4})
-		cluster.answerFetch(value)
-		cluster.answerCall(value, value)
-		session.sendStep(6, world.Value{Step: 4})
-		require.Equal(t, world.Value{Step: 4}, cluster.answerCall(value, value).Private)
-		session.end <- errUnavailable
-		session = receive(t, cluster.sessions)
-	}
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		for _, value := range [][]byte{buildMemory("before", "the rollback"), buildMemory("after", "the rollback")} {
+			session.sendStep(5, world.Value{Step: 4})
+			cluster.answerFetch(value)
+			cluster.answerCall(value, value)
+			session.sendStep(6, world.Value{Step: 4})
+			require.Equal(t, world.Value{Step: 4}, cluster.answerCall(value, value).Private)
+			session.end <- errUnavailable
+			session = receive(t, cluster.sessions)
+		}
+	})
 }
 
 func TestPrivate_OlderVersionFetchesOnlyTheDeltasSince(t *testing.T) {
-	cluster, session, own := startWithOwnResult(t)
-	latest := buildMemory("own", "three")
-	session.sendStep(9, referToValue(8, latest))
-	require.Equal(t, new(int32(5)), cluster.answerFetch(nil, own, buildMemory("own", "two"), latest))
-	require.EqualValues(t, 4, cluster.answerCall(latest, buildMemory("own", "four")).PrivateDelta.Depth)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session, own := startWithOwnResult(t)
+		latest := buildMemory("own", "three")
+		session.sendStep(9, referToValue(8, latest))
+		require.Equal(t, new(int32(5)), cluster.answerFetch(nil, own, buildMemory("own", "two"), latest))
+		require.EqualValues(t, 4, cluster.answerCall(latest, buildMemory("own", "four")).PrivateDelta.Depth)
+	})
 }
 
 func TestPrivate_OlderVersionThatLostIsReplacedByTheWholeChain(t *testing.T) {
-	cluster, session, _ := startWithOwnResult(t)
-	winner, latest := buildMemory("win", "one"), buildMemory("win", "two")
-	session.sendStep(9, world.Value{Step: 8})
-	require.NotNil(t, cluster.answerFetch(nil, winner, latest))
-	require.Nil(t, cluster.answerFetch(winner, winner, latest))
-	cluster.answerCall(latest, latest)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session, _ := startWithOwnResult(t)
+		winner, latest := buildMemory("win", "one"), buildMemory("win", "two")
+		session.sendStep(9, world.Value{Step: 8})
+		require.NotNil(t, cluster.answerFetch(nil, winner, latest))
+		require.Nil(t, cluster.answerFetch(winner, winner, latest))
+		cluster.answerCall(latest, latest)
+	})
 }
 
 func TestPrivate_CorruptChainStartsNoCall(t *testing.T) {
-	cluster, session := startSession(t, calltable.Limits{})
-	session.sendStep(9, world.Value{Step: 8})
-	cluster.answerFetch(buildMemory("bad", "one"), buildMemory("one", "one"), buildMemory("one", "two"))
-	report := session.requireReport(session.generation<<8|9, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
-	require.Contains(t, report.Error, "does not match its base")
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		session.sendStep(9, world.Value{Step: 8})
+		cluster.answerFetch(buildMemory("bad", "one"), buildMemory("one", "one"), buildMemory("one", "two"))
+		report := session.requireReport(session.generation<<8|9, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
+		require.Contains(t, report.Error, "does not match its base")
+	})
 }
 
 func TestPrivateCache_StillHitsWhenTheAgentsExceedIt(t *testing.T) {
@@ -170,17 +185,21 @@ func TestPrivateCache_StillHitsWhenTheAgentsExceedIt(t *testing.T) {
 }
 
 func TestPrivate_EmptyChainFromAKnownStepIsNotNull(t *testing.T) {
-	cluster, session, own := startWithOwnResult(t)
-	// A reference means the value as of its step, so the shard can reach the known step without passing a delta.
-	session.sendStep(9, world.Value{Step: 8})
-	require.NotNil(t, cluster.answerFetch(nil))
-	require.Nil(t, cluster.answerFetch(own))
-	cluster.answerCall(own, own)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session, own := startWithOwnResult(t)
+		// A reference means the value as of its step, so the shard can reach the known step without passing a delta.
+		session.sendStep(9, world.Value{Step: 8})
+		require.NotNil(t, cluster.answerFetch(nil))
+		require.Nil(t, cluster.answerFetch(own))
+		cluster.answerCall(own, own)
+	})
 }
 
 func TestPrivate_WholeValueWithAnotherDigestStartsNoCall(t *testing.T) {
-	cluster, session := startSession(t, calltable.Limits{})
-	session.sendStep(9, referToValue(8, buildMemory("one", "one")))
-	cluster.answerFetch(buildMemory("bad", "one"))
-	session.requireReport(session.generation<<8|9, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		session.sendStep(9, referToValue(8, buildMemory("one", "one")))
+		cluster.answerFetch(buildMemory("bad", "one"))
+		session.requireReport(session.generation<<8|9, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"outstep/internal/rpc/inputcodec"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
+	"outstep/test/fixtures/virtualtime"
 )
 
 // failover is a worker's second session. It has announced the finished call 1 and the running call 2.
@@ -40,25 +41,29 @@ func (session failover) sendRechecks(input inputcodec.Input) {
 }
 
 func TestRecheck_PrecedesEverySaveAfterAFailover(t *testing.T) {
-	session := startFailover(t)
-	session.running.response <- "{}"
-	session.requireReport(2, pb.Outcome_OUTCOME_SUCCEEDED)
-	requireNoEvent(t, session.saves)
+	virtualtime.Run(t, func(t *testing.T) {
+		session := startFailover(t)
+		session.running.response <- "{}"
+		session.requireReport(2, pb.Outcome_OUTCOME_SUCCEEDED)
+		requireNoEvent(t, session.saves)
+	})
 }
 
 func TestRecheck_EqualInputKeepsTheCallAndNeedsNoSlot(t *testing.T) {
-	session := startFailover(t)
-	session.sendRechecks(newTestInput())
-	resent := receive(t, session.saves)
-	require.EqualValues(t, 2, resent.nodeID)
-	require.Equal(t, session.generation, resent.generation)
-	require.Equal(t, session.record, resent.record)
+	virtualtime.Run(t, func(t *testing.T) {
+		session := startFailover(t)
+		session.sendRechecks(newTestInput())
+		resent := receive(t, session.saves)
+		require.EqualValues(t, 2, resent.nodeID)
+		require.Equal(t, session.generation, resent.generation)
+		require.Equal(t, session.record, resent.record)
 
-	session.running.response <- "{}"
-	session.requireReport(2, pb.Outcome_OUTCOME_SUCCEEDED)
-	require.Equal(t, session.generation, receive(t, session.saves).generation)
-	require.Empty(t, session.modelCalls)
-	require.Empty(t, session.discards)
+		session.running.response <- "{}"
+		session.requireReport(2, pb.Outcome_OUTCOME_SUCCEEDED)
+		require.Equal(t, session.generation, receive(t, session.saves).generation)
+		require.Empty(t, session.modelCalls)
+		require.Empty(t, session.discards)
+	})
 }
 
 func changeModel(run *pb.Run, version string, maxStep int32) {
@@ -67,7 +72,6 @@ func changeModel(run *pb.Run, version string, maxStep int32) {
 }
 
 func TestRecheck_DiscardsCallsOfAnotherHistory(t *testing.T) {
-	t.Parallel()
 	for name, change := range map[string]func(*pb.Run, *inputcodec.Input){
 		"position":              func(_ *pb.Run, input *inputcodec.Input) { input.State.Position.X++ },
 		"private":               func(_ *pb.Run, input *inputcodec.Input) { input.Private.Bytes = []byte("0") },
@@ -85,95 +89,105 @@ func TestRecheck_DiscardsCallsOfAnotherHistory(t *testing.T) {
 		"model replaced before the step": func(run *pb.Run, _ *inputcodec.Input) { changeModel(run, "2", testStep-2) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			session := startFailover(t)
-			run, input := session.newRun(), newTestInput()
-			change(run, &input)
-			session.outgoing <- &pb.CoordinatorMessage{Runs: []*pb.Run{run}}
-			session.sendRechecks(input)
-			discarded := []uint64{receive(t, session.discards), receive(t, session.discards)}
-			require.ElementsMatch(t, []uint64{1, 2}, discarded)
-			receive(t, session.running.aborted)
-			session.requireReport(2, pb.Outcome_OUTCOME_CANCELED)
-			requireNoEvent(t, session.saves)
+			virtualtime.Run(t, func(t *testing.T) {
+				session := startFailover(t)
+				run, input := session.newRun(), newTestInput()
+				change(run, &input)
+				session.outgoing <- &pb.CoordinatorMessage{Runs: []*pb.Run{run}}
+				session.sendRechecks(input)
+				discarded := []uint64{receive(t, session.discards), receive(t, session.discards)}
+				require.ElementsMatch(t, []uint64{1, 2}, discarded)
+				receive(t, session.running.aborted)
+				session.requireReport(2, pb.Outcome_OUTCOME_CANCELED)
+				requireNoEvent(t, session.saves)
+			})
 		})
 	}
 }
 
 func TestRecheck_KeepsCallsThatWereInFlightAtAModelChange(t *testing.T) {
-	session := startFailover(t)
-	run := session.newRun()
-	changeModel(run, "2", testStep-1)
-	changeModel(run, "3", testStep-1)
-	run.Spec.Model.MaxConcurrentCalls = 7
-	session.outgoing <- &pb.CoordinatorMessage{Runs: []*pb.Run{run}}
-	session.sendRechecks(newTestInput())
-	require.Equal(t, session.record, receive(t, session.saves).record)
+	virtualtime.Run(t, func(t *testing.T) {
+		session := startFailover(t)
+		run := session.newRun()
+		changeModel(run, "2", testStep-1)
+		changeModel(run, "3", testStep-1)
+		run.Spec.Model.MaxConcurrentCalls = 7
+		session.outgoing <- &pb.CoordinatorMessage{Runs: []*pb.Run{run}}
+		session.sendRechecks(newTestInput())
+		require.Equal(t, session.record, receive(t, session.saves).record)
+	})
 }
 
 func TestRecheck_FetchesValuesAgainAndOutlastsARefusal(t *testing.T) {
-	cluster, first := startSession(t, calltable.Limits{})
-	sendTaskWithReferences(first, 1)
-	receive(t, cluster.fetches).result <- nil
-	receive(t, cluster.modelCalls).response <- "{}"
-	receive(t, cluster.saves)
-	first.end <- errUnavailable
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, first := startSession(t, calltable.Limits{})
+		sendTaskWithReferences(first, 1)
+		receive(t, cluster.fetches).result <- nil
+		receive(t, cluster.modelCalls).response <- "{}"
+		receive(t, cluster.saves)
+		first.end <- errUnavailable
 
-	second := receive(t, cluster.sessions)
-	second.sendTask(&pb.Task{CallId: 1, Recheck: true}, newInputWithReferences())
-	refusal := status.Error(codes.FailedPrecondition, "the generation is not open yet")
-	var keyCounts []int
-	// The requests have both values, then each alone, and then the refused one again.
-	for _, result := range []error{refusal, nil, refusal, nil} {
-		fetch := receive(t, cluster.fetches)
-		require.Equal(t, second.generation, fetch.request.Generation)
-		keyCounts = append(keyCounts, len(fetch.request.Keys))
-		fetch.result <- result
-	}
-	require.Equal(t, []int{2, 1, 1, 1}, keyCounts)
-	require.Equal(t, second.generation, receive(t, cluster.saves).generation)
+		second := receive(t, cluster.sessions)
+		second.sendTask(&pb.Task{CallId: 1, Recheck: true}, newInputWithReferences())
+		refusal := status.Error(codes.FailedPrecondition, "the generation is not open yet")
+		var keyCounts []int
+		// The requests have both values, then each alone, and then the refused one again.
+		for _, result := range []error{refusal, nil, refusal, nil} {
+			fetch := receive(t, cluster.fetches)
+			require.Equal(t, second.generation, fetch.request.Generation)
+			keyCounts = append(keyCounts, len(fetch.request.Keys))
+			fetch.result <- result
+		}
+		require.Equal(t, []int{2, 1, 1, 1}, keyCounts)
+		require.Equal(t, second.generation, receive(t, cluster.saves).generation)
+	})
 }
 
 func TestAnnouncedRecord_IsDroppedWhenItsCallOrRunEnds(t *testing.T) {
-	t.Parallel()
 	for name, message := range map[string]*pb.CoordinatorMessage{
 		"canceled": {CanceledCallIds: []uint64{1, 2}}, "run ended": {EndedRunUids: []uint64{testUID}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			session := startFailover(t)
-			session.outgoing <- message
-			session.requireReport(2, pb.Outcome_OUTCOME_CANCELED)
-			session.end <- errUnavailable
-			require.Empty(t, receive(t, session.sessions).getAnnouncedCalls())
-			require.Empty(t, session.saves)
+			virtualtime.Run(t, func(t *testing.T) {
+				session := startFailover(t)
+				session.outgoing <- message
+				session.requireReport(2, pb.Outcome_OUTCOME_CANCELED)
+				session.end <- errUnavailable
+				require.Empty(t, receive(t, session.sessions).getAnnouncedCalls())
+				require.Empty(t, session.saves)
+			})
 		})
 	}
 }
 
 func TestSession_EndsWhenTheGenerationOfARunChanges(t *testing.T) {
-	cluster, first := startSession(t, calltable.Limits{})
-	first.startCall(&pb.Task{CallId: 1})
-	first.generation += 100
-	first.sendTask(&pb.Task{CallId: 2, Agent: 1}, newTestInput())
-	require.Equal(t, map[uint64]bool{1: false}, receive(t, cluster.sessions).getAnnouncedCalls())
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, first := startSession(t, calltable.Limits{})
+		first.startCall(&pb.Task{CallId: 1})
+		first.generation += 100
+		first.sendTask(&pb.Task{CallId: 2, Agent: 1}, newTestInput())
+		require.Equal(t, map[uint64]bool{1: false}, receive(t, cluster.sessions).getAnnouncedCalls())
+	})
 }
 
 func TestWorker_JoinsAReplacedClusterWithOtherShardsAndLowerTerms(t *testing.T) {
-	t.Parallel()
-	cluster := startFakeCluster(t)
-	cluster.changeRouting(func() { cluster.route.Term = 9 })
-	cluster.startWorker(calltable.Limits{})
-	session := receive(t, cluster.sessions)
-	session.completeCall(&pb.Task{CallId: 1, Agent: 3})
-	require.Equal(t, 1, receive(t, cluster.saves).shard)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		cluster.changeRouting(func() { cluster.route.Term = 9 })
+		cluster.startWorker(calltable.Limits{})
+		session := receive(t, cluster.sessions)
+		session.completeCall(&pb.Task{CallId: 1, Agent: 3})
+		require.Equal(t, 1, receive(t, cluster.saves).shard)
 
-	for _, shardCount := range []int{4, 1} {
-		route := &pb.ShardRoute{Leader: session.id + 1, Term: uint64(shardCount)}
-		cluster.changeRouting(func() { cluster.route, cluster.shardCount = route, shardCount })
-		for session.id != route.Leader {
-			session.end <- errUnavailable
-			session = receive(t, cluster.sessions)
+		for _, shardCount := range []int{4, 1} {
+			route := &pb.ShardRoute{Leader: session.id + 1, Term: uint64(shardCount)}
+			cluster.changeRouting(func() { cluster.route, cluster.shardCount = route, shardCount })
+			for session.id != route.Leader {
+				session.end <- errUnavailable
+				session = receive(t, cluster.sessions)
+			}
+			session.sendTask(&pb.Task{CallId: 1, Agent: 3, Recheck: true}, newTestInput())
+			require.Equal(t, 3%shardCount, receive(t, cluster.saves).shard)
 		}
-		session.sendTask(&pb.Task{CallId: 1, Agent: 3, Recheck: true}, newTestInput())
-		require.Equal(t, 3%shardCount, receive(t, cluster.saves).shard)
-	}
+	})
 }

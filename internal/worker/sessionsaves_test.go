@@ -10,34 +10,41 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/worker/calltable"
+	"outstep/test/fixtures/virtualtime"
 )
 
 func TestSessionSave_IsSentToTheLeaderOnceReturned(t *testing.T) {
-	cluster, session := startSession(t, calltable.Limits{})
-	session.completeCall(&pb.Task{CallId: 1})
-	first := receive(t, cluster.saves)
-	require.NotNil(t, first.returnSave, "a small record travels in the session")
-	first.returnSave()
-	second := receive(t, cluster.saves)
-	require.Nil(t, second.returnSave)
-	require.Equal(t, first.record, second.record)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		session.completeCall(&pb.Task{CallId: 1})
+		first := receive(t, cluster.saves)
+		require.NotNil(t, first.returnSave, "a small record travels in the session")
+		first.returnSave()
+		second := receive(t, cluster.saves)
+		require.Nil(t, second.returnSave)
+		require.Equal(t, first.record, second.record)
+	})
 }
 
 func TestSessionSave_ExcludesALargeRecord(t *testing.T) {
-	cluster, session := startSession(t, calltable.Limits{})
-	response := fmt.Sprintf(`{"output":%q}`, strings.Repeat("a", maxSessionSaveBytes))
-	session.startCall(&pb.Task{CallId: 1}).response <- response
-	require.Nil(t, receive(t, cluster.saves).returnSave)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		response := fmt.Sprintf(`{"output":%q}`, strings.Repeat("a", maxSessionSaveBytes))
+		session.startCall(&pb.Task{CallId: 1}).response <- response
+		require.Nil(t, receive(t, cluster.saves).returnSave)
+	})
 }
 
 func TestSessionSave_IsSentToTheLeaderIfItGetsNoAnswer(t *testing.T) {
-	cluster, session := startSession(t, calltable.Limits{})
-	session.completeCall(&pb.Task{CallId: 1})
-	first := receive(t, cluster.saves)
-	require.Eventually(t, func() bool { return len(cluster.saves) > 0 }, time.Minute, 10*time.Millisecond)
-	second := <-cluster.saves
-	require.NotNil(t, first.returnSave)
-	require.Nil(t, second.returnSave)
-	require.Equal(t, first.record, second.record)
-	require.Empty(t, cluster.modelCalls)
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		session.completeCall(&pb.Task{CallId: 1})
+		first := receive(t, cluster.saves)
+		require.Eventually(t, func() bool { return len(cluster.saves) > 0 }, time.Minute, 10*time.Millisecond)
+		second := <-cluster.saves
+		require.NotNil(t, first.returnSave)
+		require.Nil(t, second.returnSave)
+		require.Equal(t, first.record, second.record)
+		require.Empty(t, cluster.modelCalls)
+	})
 }

@@ -17,8 +17,8 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/transport"
-	"outstep/test/fixtures/loopback"
 	"outstep/test/fixtures/tcpproxy"
+	"outstep/test/fixtures/virtualtime"
 )
 
 const (
@@ -32,9 +32,9 @@ type testNode struct {
 	rpc.UnimplementedShardServiceServer
 	id     uint64
 	router *Router
-	// tableGate delays new WatchRouting streams while a test holds it.
-	tableGate   sync.RWMutex
-	streamEnded atomic.Pointer[error]
+	// While withholdsTables is set, a new WatchRouting stream gets no table.
+	withholdsTables atomic.Bool
+	streamEnded     atomic.Pointer[error]
 
 	mutex   sync.Mutex
 	table   *pb.Routing
@@ -59,9 +59,10 @@ func (node *testNode) setTable(table *pb.Routing) {
 }
 
 func (node *testNode) WatchRouting(_ *pb.ClusterEvidence, stream rpc.ShardService_WatchRoutingServer) error {
-	node.tableGate.RLock()
+	if node.withholdsTables.Load() {
+		<-stream.Context().Done()
+	}
 	table, changed := node.getTable()
-	node.tableGate.RUnlock()
 	for stream.Send(table) == nil && contexts.Receive(stream.Context(), changed) {
 		table, changed = node.getTable()
 	}
@@ -103,15 +104,22 @@ type testCluster struct {
 }
 
 // startCluster returns nodes of which the first leads the only shard in term 10.
-func startCluster(t testing.TB, nodeCount uint64) *testCluster {
+func startCluster(t *testing.T, nodeCount uint64) *testCluster {
+	return startClusterOn(t, nodeCount, virtualtime.Listen)
+}
+
+func startClusterOn(t testing.TB, nodeCount uint64, listen func() (net.Listener, error)) *testCluster {
+	openListener := func() net.Listener {
+		listener, err := listen()
+		require.NoError(t, err)
+		return listener
+	}
 	cluster := &testCluster{t: t, nodes: map[uint64]*testNode{}, proxies: map[[2]uint64]*tcpproxy.Proxy{}}
 	listeners := map[uint64]net.Listener{}
 	for id := uint64(1); id <= nodeCount; id++ {
-		listener, err := loopback.Listen()
-		require.NoError(t, err)
-		listeners[id], cluster.nodes[id] = listener, &testNode{id: id, changed: make(chan struct{})}
+		listeners[id], cluster.nodes[id] = openListener(), &testNode{id: id, changed: make(chan struct{})}
 		for dialer := range nodeCount + 1 {
-			cluster.proxies[[2]uint64{dialer, id}] = tcpproxy.Start(t, listener.Addr().String())
+			cluster.proxies[[2]uint64{dialer, id}] = tcpproxy.Serve(t, openListener(), listeners[id].Addr().String())
 		}
 	}
 	cluster.setRoutes(&pb.ShardRoute{Leader: 1, Term: 10})

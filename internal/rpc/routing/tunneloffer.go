@@ -12,6 +12,7 @@ import (
 
 	"outstep/internal/contexts"
 	"outstep/internal/rpc"
+	"outstep/internal/sockets"
 )
 
 // tunnelInterval separates a worker's offers of a tunnel. It also precedes the first, and outlasts an election.
@@ -109,7 +110,7 @@ func (ends tunnelEnds) carryTunnel(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	socket, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", ends.leader.address)
+	socket, err := sockets.Dial(&net.Dialer{Timeout: probeTimeout}, ctx, "tcp", ends.leader.address)
 	if err != nil {
 		return err
 	}

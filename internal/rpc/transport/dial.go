@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/rpc/readdelay"
+	"outstep/internal/sockets"
 )
 
 const (
@@ -41,7 +42,7 @@ var connectParameters = grpc.ConnectParams{
 // Dial validates address and security. It opens no socket. Each call names the cluster that getClusterID returns.
 func Dial(address string, security Security, protocol Protocol, getClusterID func() uint64) (*Connection, error) {
 	return newConnection(address, security, protocol, getClusterID, func(ctx context.Context) (net.Conn, error) {
-		socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		socket, err := sockets.Dial(&net.Dialer{}, ctx, "tcp", address)
 		if err != nil || protocol != PeerProtocol {
 			return socket, err
 		}

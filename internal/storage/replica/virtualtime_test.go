@@ -1,17 +1,12 @@
 package replica
 
 import (
-	"runtime"
 	"testing"
-	"testing/synctest"
+
+	"outstep/test/fixtures/virtualtime"
 )
 
-// runInVirtualTime requires a test that is not parallel. It uses one processor, because with several the race detector
-// of Go 1.26 can crash in a bubble with many timers.
-func runInVirtualTime(t *testing.T, test func(*testing.T)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, test)
-}
+var runInVirtualTime = virtualtime.Run
 
 func createInMemoryCluster(t *testing.T, nodeCount, shardCount int) *testCluster {
 	c := createCluster(t, nodeCount, shardCount)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"outstep/internal/sockets"
 	"outstep/internal/world/settings"
 )
 
@@ -85,11 +86,11 @@ func (chooser *addressDialer) dialAddress(
 	case len(candidates) > 1:
 		first, chosen := dialer, candidates[rand.N(len(candidates))]
 		first.Timeout /= 4
-		if dialed, err := first.DialContext(ctx, network, net.JoinHostPort(chosen.String(), port)); err == nil {
+		if dialed, err := sockets.Dial(&first, ctx, network, net.JoinHostPort(chosen.String(), port)); err == nil {
 			return dialed, nil
 		}
 	}
-	return dialer.DialContext(ctx, network, address)
+	return sockets.Dial(&dialer, ctx, network, address)
 }
 
 // chooseLifetime returns 0 for a connection to another address while the required one is new, since this machine's

@@ -2,6 +2,7 @@ package model
 
 import (
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,7 +11,7 @@ import (
 // hasUnacknowledgedBytes reports whether the send queue of a TCP connection is known not to be empty.
 func hasUnacknowledgedBytes(socket net.Conn) bool {
 	byteCount := 0
-	if raw, err := socket.(*net.TCPConn).SyscallConn(); err == nil {
+	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
 	}
 	return byteCount > 0
@@ -18,7 +19,7 @@ func hasUnacknowledgedBytes(socket net.Conn) bool {
 
 // getRetransmissionAge returns the time since the last acknowledgment, or 0 unless data is being retransmitted.
 func getRetransmissionAge(socket net.Conn) (age time.Duration, isOpen bool) {
-	raw, err := socket.(*net.TCPConn).SyscallConn()
+	raw, err := socket.(syscall.Conn).SyscallConn()
 	if err == nil {
 		err = raw.Control(func(descriptor uintptr) {
 			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)

@@ -76,16 +76,18 @@ func (reader *reservingReader) reserveMemory(tier responseTier) {
 }
 
 // getProcessors is lazy because a worker sets GOMAXPROCS after package initialization.
-var getProcessors = sync.OnceValue(func() chan struct{} { return make(chan struct{}, runtime.GOMAXPROCS(0)) })
+var getProcessors = sync.OnceValue(func() *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+})
 
 // runOnProcessor keeps CPU-bound work out of the scheduler's run queue. There, 250 prompts of 10 ms
-// would delay a heartbeat by 2.5 s; parked on a channel, they delay it by one time slice.
+// would delay a heartbeat by 2.5 s; parked on a semaphore, they delay it by one time slice.
 func (attempt *Attempt) runOnProcessor(work func()) {
 	startTime := time.Now()
-	getProcessors() <- struct{}{}
-	// Without this, work shorter than a time slice would end before any other goroutine reached the channel.
+	_ = getProcessors().Acquire(context.Background(), 1) // It fails only if its context ends.
+	// Without this, work shorter than a time slice would end before any other goroutine reached the semaphore.
 	runtime.Gosched()
 	work()
-	<-getProcessors()
+	getProcessors().Release(1)
 	attempt.localTime += time.Since(startTime)
 }

@@ -86,15 +86,11 @@ func TestRunOnProcessor_AdmitsOneGoroutineForEachProcessor(t *testing.T) {
 }
 
 func TestCall_LargeResponseWaitsForAProcessorAndSmallOneDoesNot(t *testing.T) {
-	processors := getProcessors()
-	for range cap(processors) {
-		processors <- struct{}{}
+	var heldCount int64
+	for getProcessors().TryAcquire(1) {
+		heldCount++
 	}
-	release := sync.OnceFunc(func() {
-		for range cap(processors) {
-			<-processors
-		}
-	})
+	release := sync.OnceFunc(func() { getProcessors().Release(heldCount) })
 	defer release()
 	callErrors, caller := make(chan error, 1), newPaddingCaller(t, minLargeResponseBytes, time.Hour)
 	go func() {
