@@ -33,6 +33,8 @@ The sum is about 34,000 CPU-seconds, or 18 minutes of 32 cores. So no order of t
 - **No race detector without goroutines.** `dispatch` needed 240 s on one core. The lint for pure packages turned out to allow the `go` statement,
   `errgroup`, and anything in tests, so it now forbids those in the seven skipped packages. `scoreboard` and `coordinator` keep the detector, since their tests run tiles
   concurrently. So does the simulation, whose concurrent seeds would show state that the skipped packages share.
+- **One thread for llama.cpp.** At a load average above 100, six threads had not finished after 600 s, nor after 200 s with `OMP_WAIT_POLICY=passive`.
+  One thread took 185 s, and runs beside the other tests.
 
 ## Rejected
 
