@@ -61,5 +61,9 @@ The repairs then took about 10 s each, and both clusters had healed a few second
 **No leader yet.** `TestRestoreRefusesDamagedFilesAndExistingRuns` got 503 for a plain HTTP upload if it was the first user of a shared cluster on loaded
 cores. A shared cluster is now handed out only once its servers are ready.
 
-**Not diagnosed.** `TestHost_HandOverMovesEveryLeader` failed once in `make race`: after a restart, a node was not ready within 30 s. It then passed 2,536 runs
-in 64 processes on 32 cores. That failure had no log, so it may be starvation or a real stall. The test is unchanged.
+**A stream without a sender.** `TestHost_HandOverMovesEveryLeader` failed once in `make race`: after a restart, a node was not ready within 30 s. It then passed
+2,536 runs in 64 processes on 32 cores. The cause was a real stall, but in the tests' own gRPC connection, which had never received the transport's fix for
+[streams that gRPC reopens](bug-stream-reopened-without-a-sender.md). Delays on the sockets alone did not reproduce it in 400 runs, and in virtual time gRPC's retries
+kept the clock from advancing. With a further delay of up to 20 ms between the creation of a stream and its first message, and six restarts, 12 of about 850 runs
+failed that way. Each failure followed a sender that waited for the status of its failed stream. With the fix, none of over 700 runs had a failure or such a sender.
+The original failure left no log, so this is the only cause that we reproduced, not a proven one.
