@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,7 +52,28 @@ var cutPolicies = map[string]cutPolicy{
 
 const testMaxTokens = 256
 
-var testTokenPattern = regexp.MustCompile(` ?[A-Za-z]{1,6}|\d{1,3}|\p{Han}|[^\w\s]{1,2}|\s`)
+// countTestTokens joins up to 6 letters and a space before them, 3 digits, or 2 other punctuation marks.
+func countTestTokens(text string) (count int) {
+	previous, previousLimit, length := rune(0), 0, 0
+	for _, character := range text {
+		limit := 2
+		switch {
+		case character == ' ' || character == '\n' || character >= '一':
+			limit = 1
+		case 'a' <= character|0x20 && character|0x20 <= 'z':
+			limit = 6
+		case '0' <= character && character <= '9':
+			limit = 3
+		}
+		if limit != previousLimit || length == limit {
+			if length = 0; previous != ' ' || limit != 6 {
+				count++
+			}
+		}
+		previous, previousLimit, length = character, limit, length+1
+	}
+	return count
+}
 
 // contextServer says "whole" unless it has cut the prompt, or the reply has outgrown the context.
 type contextServer struct {
@@ -77,7 +97,7 @@ func (server *contextServer) respond(writer http.ResponseWriter, request *openai
 	}
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	count := len(testTokenPattern.FindAllStringIndex(original, -1))
+	count := countTestTokens(original)
 	if server.callCount++; isPadded {
 		count += 3 + len(padding)/len(" the")
 	} else {
