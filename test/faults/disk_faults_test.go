@@ -200,8 +200,7 @@ func fillAllDisks(h *harness) {
 		setDiskFaults(h, faultyfs.NearlyFull)
 		h.requirePause("disk")
 		setDiskFaults(h, faultyfs.NoFault)
-		sleepThroughTimeouts()
-		h.controlRun("resume")
+		h.WaitUntil("the run continues by itself", func() bool { return h.getStatus().State == "running" })
 	})
 }
 

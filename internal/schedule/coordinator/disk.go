@@ -12,15 +12,11 @@ import (
 	"outstep/internal/pb"
 )
 
-// maxDiskReserve is the free space for unflushed memtables, compactions and the calls
-// in flight. A small disk reserves a quarter of its size.
-const maxDiskReserve = 1 << 30
-
 // maxSmallStagingBytes may be staged while a minority of a shard's disks is nearly full.
 const maxSmallStagingBytes = 4 << 20
 
 func getDiskReserve(status *pb.NodeStatus) uint64 {
-	return min(maxDiskReserve, status.GetTotalDiskBytes()/4)
+	return pb.ComputeDiskReserve(status.GetTotalDiskBytes())
 }
 
 func (event DisksMeasured) applyTo(core *Core) {
@@ -30,6 +26,10 @@ func (event DisksMeasured) applyTo(core *Core) {
 	if reason := findDiskShortage(event.Routing, event.Statuses); reason != "" {
 		for _, uid := range core.listActiveUIDs() {
 			core.pauseRun(core.runs[uid], reason, nil)
+		}
+	} else if hasSpaceToResume(event.Routing, event.Statuses) {
+		for _, uid := range core.listActiveUIDs() {
+			core.resumeAfterDiskPause(core.runs[uid])
 		}
 	}
 }
@@ -54,8 +54,8 @@ func findDiskShortage(routing *pb.Routing, statuses map[uint64]*pb.NodeStatus) s
 		// Neither set is exactly Raft's voters: Replicas includes learners, and Voters omits replaced disks.
 		for _, nodes := range [][]uint64{route.GetReplicas(), route.GetVoters()} {
 			if shortages := listCriticalShortages(nodes, statuses); len(shortages) > 0 {
-				return fmt.Sprintf("the disks of shard %d are nearly full (%s); free disk space, then resume the run",
-					shard, strings.Join(shortages, ", "))
+				return fmt.Sprintf("the disks of shard %d are nearly full (%s)%s",
+					shard, strings.Join(shortages, ", "), diskPauseSuffix)
 			}
 		}
 	}
@@ -66,7 +66,7 @@ func findDiskShortage(routing *pb.Routing, statuses map[uint64]*pb.NodeStatus) s
 // of a shard's unfinished uploads.
 //
 // An upload can fill a disk's reserve between two measurements, and its removal must first flush it. So a disk
-// also needs room for the staged bytes in its log and in its store, up to another maxDiskReserve.
+// also needs room for the staged bytes in its log and in its store, up to another pb.MaxDiskReserve.
 func (event DisksMeasured) FindStagingShortage(shard int, getStagedBytes func(shard int) uint64) string {
 	routes := event.Routing.GetShards()
 	isCritical := len(listCriticalShortages(routes[shard].GetReplicas(), event.Statuses)) > 0
@@ -78,7 +78,7 @@ func (event DisksMeasured) FindStagingShortage(shard int, getStagedBytes func(sh
 			}
 		}
 		status := cmp.Or(event.Statuses[node], event.EarlierStatuses[node]) // An absent node must catch up later.
-		freeBytes, neededBytes := status.GetFreeDiskBytes(), getDiskReserve(status)+min(maxDiskReserve, 2*stagedBytes)
+		freeBytes, neededBytes := status.GetFreeDiskBytes(), getDiskReserve(status)+min(pb.MaxDiskReserve, 2*stagedBytes)
 		isMeasured := status.GetTotalDiskBytes() > 0
 		if isMeasured && freeBytes < neededBytes && (isCritical || stagedBytes > maxSmallStagingBytes) {
 			return fmt.Sprintf("the run does not fit on the disks: after receiving %s, node %d has %s free "+

@@ -182,7 +182,13 @@ func (core *Core) saveEnd(uid world.RunUID, state pb.RunState) {
 // stopRun pauses, cancels or deletes a run. The last two abort its calls.
 func (core *Core) stopRun(request *controlRequest, state pb.RunState, onDone func(error)) {
 	uid := request.uid
-	core.afterCallsStop(uid, state, onDone, func() {
+	onUnchanged := func(err error) {
+		if err == nil && isPausedForDisks(core.catalog.Get(uid)) && core.continueControl(request) {
+			core.savePause(uid, requestedPauseReason, nil) // This one must not end by itself.
+		}
+		onDone(err)
+	}
+	core.afterCallsStop(uid, state, onUnchanged, func() {
 		switch {
 		case !core.continueControl(request):
 		case state == pb.RunState_RUN_STATE_PAUSED:

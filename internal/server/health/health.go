@@ -45,6 +45,10 @@ func AssessCluster(view *pb.ClusterHealth, table *pb.Routing, scrubs ScrubStates
 		case !server.IsReady:
 			addProblem(health, "server %d is not ready", server.ID)
 		}
+		if totalBytes := observations[server.ID].GetReport().GetTotalDiskBytes(); server.State == api.ServerActive &&
+			server.FreeDiskBytes < pb.ComputeDiskReserve(totalBytes) {
+			addProblem(health, "the disk of server %d is nearly full", server.ID)
+		}
 		if unheardIDs := observations[server.ID].GetUnheardIds(); len(unheardIDs) > 0 && server.ID != health.ServerID {
 			addProblem(health, "servers %v are up, but server %d does not hear them", unheardIDs, server.ID)
 		}
