@@ -52,6 +52,14 @@ that lockstep never makes. The ledger keeps references instead, at 4 numbers for
 - With several URLs, a step left its `Retry-After` after 1 s. On 400 backends, misses of the share fell from 28 to 15, but those of the failures rose
   from 56 to 62. It now leaves only for an endpoint that is not throttled.
 
+## Slow workers
+
+Under `worker://NAME`, one endpoint is another server on each worker, so comparing endpoints finds nothing. With one of eight workers ten
+times slower, a crowd of 200 saved 1,211 steps in four virtual minutes instead of 6,979, and a chain of 400 agents 9,029 instead of 40,399. Each worker now has a mean
+of the logarithm of its latency over its route's, and from a ratio of 3 gets only the calls that no other can take. Both then keep over 80% of the rate.
+
+The first probes joined the end of the rotation and were never sent, because agents that stay on their workers do not move it.
+
 ## Costs
 
 A step that fails in a stalled crowd takes about 17 attempts and 12 replays, where the pause took 5 attempts. If half of 2,000 agents

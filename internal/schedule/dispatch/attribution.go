@@ -40,6 +40,7 @@ type pathOutcome struct {
 func (run *Run) observeCall(now time.Duration, started *call, route routing.Route) {
 	index, acceptanceTime := route.ObserveCall(now)
 	started.routeIndex = index
+	started.worker.ObserveAssignment()
 	if acceptanceTime > 0 {
 		run.dispatcher.scheduleDecision(now, route.GetBreaker().RetryTime)
 		run.retries.probeTimers.schedule(acceptanceTime, func() { run.endOutageIf(route.AcceptProbe(index), route) })
@@ -60,6 +61,9 @@ func (run *Run) updateBreakers(now time.Duration, call *call, route routing.Rout
 	case outcome == pb.Outcome_OUTCOME_SUCCEEDED:
 		run.endOutageIf(route.ObserveSuccess(ended), route)
 		run.observeSuccess(now, call, route)
+		if route.ObserveLatency(ended.Worker, report.GetModelLatency()) {
+			run.dispatcher.scheduleWorkerProbe(now, ended.Worker)
+		}
 		return failureCause{}
 	case outcome == pb.Outcome_OUTCOME_CANCELED, outcome == pb.Outcome_OUTCOME_INPUT_UNAVAILABLE,
 		report.GetIsTruncationProbe():

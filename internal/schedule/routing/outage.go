@@ -39,6 +39,8 @@ type routeState struct {
 	// isAvoided is set by CheckHealth while the breaker is open and another route works.
 	isAvoided bool
 	isolation *Isolation
+	// logLatency belongs to the rule for slow workers.
+	logLatency numeric.RunningMean
 	// failureScore belongs to the rule for isolation.
 	failureScore float64
 }

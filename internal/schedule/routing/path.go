@@ -88,9 +88,10 @@ func (table *Table) CloseBreakers() {
 	}
 }
 
-// CanUseWorker reports whether worker, which may be nil, accepts tasks and has a healthy path to the endpoint.
+// CanUseWorker reports whether worker, which may be nil, accepts tasks, is not slow and has a healthy path to the endpoint.
 func (endpoint *Endpoint) CanUseWorker(worker *Worker) bool {
-	return worker.AcceptsTasks() && endpoint.IsReachableFrom(worker) && endpoint.paths[worker].isHealthy()
+	return worker.AcceptsTasks() && !worker.speed.isAvoided && endpoint.IsReachableFrom(worker) &&
+		endpoint.paths[worker].isHealthy()
 }
 
 // GetPathBreaker returns the breaker of the worker's path. The caller counts a failure in it, or opens it.

@@ -11,8 +11,8 @@ const (
 	scopeCount
 )
 
-// workerPool hands out workers with a free slot in rotation. A worker whose path
-// is failing is used only when no other is free. Entries are validated lazily,
+// workerPool hands out workers with a free slot in rotation. A slow worker, or one whose
+// path is failing, is used only when no other is free. Entries are validated lazily,
 // so a call may also start on a worker that was not taken from the pool.
 type workerPool struct {
 	healthy, failing []*path
@@ -41,7 +41,7 @@ func (pool *workerPool) remove(ended *Worker) {
 func (pool *workerPool) peek() *Worker {
 	for len(pool.healthy) > 0 {
 		first := pool.healthy[0]
-		if first.isAvailable() && first.isHealthy() {
+		if first.isAvailable() && first.isHealthy() && !first.worker.speed.isAvoided {
 			return first.worker
 		}
 		pool.healthy = pool.healthy[1:]

@@ -21,6 +21,7 @@ type Worker struct {
 	ResponseGap  ResponseGap
 
 	machine *machine
+	speed   workerSpeed
 	// sharedPaths are the entries for each sharedPool. They never fail.
 	sharedPaths [scopeCount]path
 }
@@ -39,7 +40,7 @@ func (worker *Worker) canPrefetch() bool {
 	if worker.NeedsDeepPrefetch {
 		maxWaitingCount = worker.SlotCount / slotsPerDeepPrefetchedTask
 	}
-	return worker.AcceptsTasks() && 0 <= waitingCount && waitingCount <= maxWaitingCount
+	return worker.AcceptsTasks() && !worker.speed.isSlow && 0 <= waitingCount && waitingCount <= maxWaitingCount
 }
 
 // CanTakeTask reports whether the worker can start a call now, or with isPrefetch, hold it until a slot is free.
