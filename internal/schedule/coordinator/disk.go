@@ -78,7 +78,8 @@ func (event DisksMeasured) FindStagingShortage(shard int, getStagedBytes func(sh
 			}
 		}
 		status := cmp.Or(event.Statuses[node], event.EarlierStatuses[node]) // An absent node must catch up later.
-		freeBytes, neededBytes := status.GetFreeDiskBytes(), getDiskReserve(status)+min(pb.MaxDiskReserve, 2*stagedBytes)
+		freeBytes := status.GetFreeDiskBytes()
+		neededBytes := getDiskReserve(status) + min(pb.MaxDiskReserve, 2*stagedBytes)
 		isMeasured := status.GetTotalDiskBytes() > 0
 		if isMeasured && freeBytes < neededBytes && (isCritical || stagedBytes > maxSmallStagingBytes) {
 			return fmt.Sprintf("the run does not fit on the disks: after receiving %s, node %d has %s free "+

@@ -88,7 +88,7 @@ func (table *Table) CloseBreakers() {
 	}
 }
 
-// CanUseWorker reports whether worker, which may be nil, accepts tasks, is not slow and has a healthy path to the endpoint.
+// CanUseWorker reports whether worker, which may be nil, accepts tasks, is not slow and has a healthy path.
 func (endpoint *Endpoint) CanUseWorker(worker *Worker) bool {
 	return worker.AcceptsTasks() && !worker.speed.isAvoided && endpoint.IsReachableFrom(worker) &&
 		endpoint.paths[worker].isHealthy()
