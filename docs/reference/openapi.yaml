@@ -170,7 +170,7 @@ paths:
   /v1/runs/{run}/agents:
     get:
       summary: List the agent ids in id order
-      parameters: [*run, *uid]
+      parameters: [*run, *uid, {name: step, in: query, schema: {type: integer}}]
       responses:
         "200":
           description: The ids
@@ -521,6 +521,8 @@ components:
         follows: {type: array, items: {type: string}}
         counters: {type: object, additionalProperties: {type: integer}}
         send: {type: array, items: {type: object, properties: {to: {type: string}, body: {}}}}
+        parent: {type: string, description: In a child's first record}
+        removed: {type: boolean}
         error: {type: string, description: Why the step was skipped}
     RunList:
       type: object
@@ -536,6 +538,8 @@ components:
         last_error: {type: string}
         steps: {type: integer}
         agent_count: {type: integer}
+        max_agents: {type: integer}
+        living_count: {type: integer, description: Only with max_agents}
         min_step: {type: integer}
         max_step: {type: integer}
         saved_steps: {type: integer}

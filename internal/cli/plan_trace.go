@@ -67,6 +67,9 @@ func generateTrace(command *cobra.Command, loaded *scenario.Scenario) (*workload
 	if loaded.From != nil || command.Flags().Changed("servers") || command.Flags().Changed("data-dir") {
 		return nil, newInputError("--run-id is required with --servers, --data-dir or a scenario that has from")
 	}
+	if spec.HasBirths() {
+		return nil, newInputError("a plan cannot cover a scenario with max_agents")
+	}
 	if count := int64(spec.AgentCount) * int64(spec.Steps); count > planner.MaxAgentStepCount {
 		return nil, newInputError("a plan covers at most %s agent steps, got %s; plan a part with --set steps=N",
 			formatCount(planner.MaxAgentStepCount), formatCount(count))

@@ -82,7 +82,7 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 		{"State", status.State},
 		{"Reason", status.Reason},
 		{"Rejected response", status.RejectedResponse},
-		{"Agents", formatCount(status.AgentCount)},
+		{"Agents", formatAgentCount(status)},
 		{"Clocks", formatClocks(status)},
 		{"Saved steps", fmt.Sprintf("%s of %s (%s)",
 			formatCount(status.SavedSteps), formatCount(status.CountTotalSteps()), formatCompletion(status))},
@@ -116,6 +116,14 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 		rows = append(rows, []string{"Last error", formatFailure(status.Activity.CurrentFailure)})
 	}
 	return slices.DeleteFunc(rows, func(row []string) bool { return row[1] == "" })
+}
+
+func formatAgentCount(status *api.RunStatus) string {
+	if status.LivingCount == nil {
+		return formatCount(status.AgentCount)
+	}
+	return fmt.Sprintf("%s living, %s so far, max_agents %s",
+		formatCount(*status.LivingCount), formatCount(status.AgentCount), formatCount(status.MaxAgents))
 }
 
 func formatFailure(failure *api.Failure) string {

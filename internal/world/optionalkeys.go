@@ -33,6 +33,18 @@ var OptionalKeys = [...]OptionalKey{
 		}
 		return nil
 	}},
+	{"parent", func(record *Record, _ AgentIDs) []byte {
+		if record.IsBirth() {
+			return appendString(nil, record.Parent)
+		}
+		return nil
+	}},
+	{"removed", func(record *Record, _ AgentIDs) []byte {
+		if record.IsRemoved {
+			return []byte("true")
+		}
+		return nil
+	}},
 	{"error", func(record *Record, _ AgentIDs) []byte {
 		if record.IsSkipped() {
 			return appendString(nil, record.Error)

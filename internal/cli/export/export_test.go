@@ -129,7 +129,8 @@ func TestPyArrowReadsTheSameRecordsAsJSONLines(t *testing.T) {
 			// A default JSON line omits the empty optional keys, whereas a row has every column.
 			names := test.fieldNames
 			if names == nil {
-				names = strings.Fields("id step x y public private output room follows counters send error")
+				names = strings.Fields("id step x y public private output room follows counters send " +
+					"parent removed error")
 			}
 			require.True(t, bytes.Equal(encodeRecords(t, NewJSONLinesWriter, test.records, names...), actual),
 				"%.2000s", actual)

@@ -109,8 +109,11 @@ type RunStatus struct {
 	Activity *Activity `json:"activity"`
 }
 
-// CountTotalSteps returns the SavedSteps of the completed run.
+// CountTotalSteps returns the SavedSteps of the completed run. With births, it assumes a constant population.
 func (status *RunStatus) CountTotalSteps() int64 {
+	if status.LivingCount != nil {
+		return status.SavedSteps + int64(status.Steps-(status.MinStep+status.MaxStep)/2)*int64(*status.LivingCount)
+	}
 	return int64(status.Steps-status.FirstStep) * int64(status.AgentCount)
 }
 
@@ -122,7 +125,7 @@ func (status *RunStatus) EstimateTimeFraction() float64 {
 		return 1
 	}
 	var lagSteps int64
-	if status.Steps-status.MinStep <= status.MaxSkew {
+	if status.Steps-status.MinStep <= status.MaxSkew && status.LivingCount == nil {
 		lagSteps = max(0, status.SavedSteps-int64(status.MinStep+1-status.FirstStep)*int64(status.AgentCount))
 	}
 	return float64(status.SavedSteps) / float64(status.CountTotalSteps()+lagSteps)

@@ -108,6 +108,9 @@ func (event RewindRequested) applyTo(core *Core) {
 		default:
 			run, spec := core.runs[event.Run], entry.GetSpec()
 			keptCount := (int64(found.CommonStep) - int64(spec.GetFirstStep())) * int64(spec.GetAgentCount())
+			if spec.HasBirths() {
+				keptCount = 0 // Only the shards can count them, so the caller subtracts them.
+			}
 			reply.Rewind = &pb.RewindResponse{
 				Inconsistency: found.Cause, Step: int32(found.CommonStep),
 				DiscardedSteps: run.load.sumProgress().GetSavedSteps() - keptCount,
@@ -124,8 +127,12 @@ func (event RewindRequested) applyTo(core *Core) {
 // rewindRun needs no transaction: if it is interrupted, the next load checks the shards again.
 func (core *Core) rewindRun(run *activeRun, reply Reply, sendReply func(Reply)) {
 	load, step := run.load, world.Step(reply.Rewind.GetStep())
+	countKey := "discarded_steps"
+	if run.description.GetSpec().HasBirths() {
+		countKey = "saved_steps"
+	}
 	core.logger.Warn("rewinding run", "run", run.description.GetName(), "step", step,
-		"discarded_steps", reply.Rewind.GetDiscardedSteps())
+		countKey, reply.Rewind.GetDiscardedSteps())
 	load.phase, load.generation = phaseOpening, core.drawGeneration(step)
 	core.editEntry(run.uid, func(entry *pb.Run) {
 		entry.RewindGeneration, entry.Reason = load.generation.GetId(), fmt.Sprintf("rewound to step %d", step)

@@ -28,6 +28,13 @@ func (handler *handler) serveRewind(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	if run.GetSpec().HasBirths() && response.GetStep() > run.GetSpec().GetFirstStep() {
+		keptCount, err := handler.Cluster.CountStepsUpTo(request.Context(), run, world.Step(response.GetStep()))
+		if err != nil {
+			return err
+		}
+		response.DiscardedSteps -= keptCount
+	}
 	return writeJSON(writer, api.Rewind{
 		Inconsistency: response.GetInconsistency(), Step: world.Step(response.GetStep()),
 		DiscardedSteps: response.GetDiscardedSteps(),

@@ -119,6 +119,15 @@ func (cluster *Cluster) FindLife(
 	}
 }
 
+// CountStepsUpTo returns the saved steps that a rewind to lastStep, which is above 0, keeps.
+func (cluster *Cluster) CountStepsUpTo(ctx context.Context, run *pb.Run, lastStep world.Step) (int64, error) {
+	shards, err := cluster.readAllShards(ctx, run, progressOptions{highestStep: lastStep})
+	if err != nil {
+		return 0, err
+	}
+	return pb.SumProgress(shards).GetSavedSteps(), nil
+}
+
 func newOutsideLifeError(id string, step world.Step) error {
 	return status.Errorf(codes.NotFound, "agent %.200q does not exist at step %d", id, step)
 }

@@ -152,6 +152,9 @@ func applyBudget(entry *pb.Run, budget map[string]float64, explicitKeys []string
 }
 
 func formatForkAdvice(entry *pb.Run, progress *pb.Progress) string {
+	if entry.GetSpec().HasBirths() {
+		return "use another run id"
+	}
 	return fmt.Sprintf("use another run id, and to continue from the saved steps, "+
 		"replace agents with `from: {run: %s, step: %d}`", entry.GetName(), progress.GetMinStep())
 }

@@ -112,6 +112,8 @@ func (keys *keySet) addKey(name string, value jsontext.Value) (isAdded bool, err
 		keys.seenBits |= 1 << index
 		return true, nil
 	case keys.hasFailed:
+	case index < 0 && len(keys.allowed) == len(responseKeys) && slices.Contains(responseKeysWithBirths, name):
+		err = fmt.Errorf("the response has %q, which needs max_agents in the scenario", name)
 	case index < 0:
 		err = fmt.Errorf("unknown key %q in the response, with value %s", name, []byte(value))
 	default:

@@ -1,0 +1,360 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/analysis/lockstep"
+	"outstep/internal/cli/localcluster"
+	"outstep/internal/cli/scenario"
+	"outstep/internal/world"
+	"outstep/test/fixtures/hive"
+	"outstep/test/fixtures/longtest"
+	"outstep/test/fixtures/loopback"
+)
+
+// hiveTown is a scenario with births, and the service of its model.
+type hiveTown struct {
+	model hive.Model
+	path  string
+	// onCall, unless nil, runs before each response.
+	onCall    atomic.Pointer[func(callCount int64, request *http.Request)]
+	callCount atomic.Int64
+}
+
+// startHive serves model. settings are further top-level lines of the scenario, and modelSettings further model keys.
+func startHive(t *testing.T, model hive.Model, agentCount int, settings, modelSettings string) *hiveTown {
+	town := &hiveTown{model: model}
+	server := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			return
+		}
+		if count, onCall := town.callCount.Add(1), town.onCall.Load(); onCall != nil {
+			(*onCall)(count, request)
+		}
+		// Queens lag, so that others name children that are not saved yet.
+		if town.model.IsQueen(parseJSON[hive.Request](t, string(body)).Agent.ID) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		response, err := town.model.Respond(body)
+		if err != nil {
+			t.Error(err)
+		}
+		_, _ = writer.Write(response)
+	}))
+	t.Cleanup(func() { server.Config.Close() })
+	directory, lines := t.TempDir(), ""
+	for number := range agentCount {
+		lines += fmt.Sprintf("{\"id\":%q,\"x\":%d,\"y\":%d}\n", hive.FormatID(number), number*37%200, number*91%200)
+	}
+	writeFile(t, directory, "agents.jsonl", lines)
+	town.path = writeFile(t, directory, "hive.yaml", fmt.Sprintf(`seed: 5
+world: {width: 200, height: 200}
+radius: 12
+max_speed: 4
+agents: {file: agents.jsonl}
+%s
+model: {kind: http, url: %s/step, %s}
+`, settings, server.URL, modelSettings))
+	loaded, err := scenario.Load(town.path)
+	require.NoError(t, err)
+	town.model.Rules = loaded.Spec.GetRules()
+	return town
+}
+
+// computeSteps returns the lines of each step of the run in lockstep.
+func (town *hiveTown) computeSteps(t *testing.T, runID string) (steps [][]string) {
+	loaded, err := scenario.Load(town.path)
+	require.NoError(t, err)
+	config := lockstep.NewConfig(runID, loaded.Spec)
+	config.Model = town.model.Call
+	population := lockstep.NewPopulation(config, lockstep.BuildInitialRecords(0, loaded.Agents))
+	for {
+		var lines []string
+		for _, record := range population.GetRecords() {
+			lines = append(lines, string(world.AppendRecordJSON(nil, string(record.ID), &record, nil)))
+		}
+		if steps = append(steps, lines); len(steps) > int(loaded.Spec.GetSteps()) || !population.HasLivingAgent() {
+			return steps
+		}
+		require.NoError(t, population.Advance(t.Context()))
+	}
+}
+
+// requireLockstep waits for the run, and checks its export, its counts and verify.
+func (town *hiveTown) requireLockstep(run *run) (steps [][]string) {
+	t := run.t
+	exported := run.waitAndExport()
+	steps = town.computeSteps(t, run.id)
+	requireLines(t, slices.Concat(steps...), exported)
+	idCount := len(steps[0]) + strings.Count(exported, `"parent":`)
+	t.Logf("%d ids, %d records, %d calls", idCount, strings.Count(exported, "\n"), town.callCount.Load())
+	require.Equal(t, populationStatus{
+		idCount, idCount - strings.Count(exported, `"removed":true`), len(steps) - 1, len(steps) - 1,
+	}, parseJSON[populationStatus](t, run.fetchBody("")))
+	run.runCommand("verify")
+	return steps
+}
+
+type populationStatus struct {
+	AgentCount  int `json:"agent_count"`
+	LivingCount int `json:"living_count"`
+	MinStep     int `json:"min_step"`
+	MaxStep     int `json:"max_step"`
+}
+
+const remoteHiveSettings = "max_agents: 100000\ncounter_names: [honey]\nlookahead: "
+
+var steadyHive = hive.Model{QueenCount: 3, SpawnShare: 0.05, RemoveShare: 0.12}
+
+func TestBirthsEqualLockstep(t *testing.T) {
+	t.Parallel()
+	for name, settings := range map[string][2]string{
+		"no lookahead": {"max_agents: 100000", ""},
+		"lookahead 1":  {remoteHiveSettings + "1", ""},
+		"lookahead 5":  {remoteHiveSettings + "5", ""},
+		"nearest":      {remoteHiveSettings + "4\nmax_neighbors: 2", ""},
+		"speculation": {
+			"max_agents: 100000\nmax_neighbors: 3",
+			"hedging: {budget: 0.5}, prediction: {budget: 1, no_side_effects: true}",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			town := startHive(t, steadyHive, 60, "steps: 40\n"+settings[0], settings[1])
+			run := getSharedCluster(t, 3).submitRun(t, town.path)
+			town.requireLockstep(run)
+			run.runCommand("verify", "--rerun")
+		})
+	}
+}
+
+func TestBirthsEqualLockstepAfterServersAndWorkersAreKilled(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	for name, settings := range map[string]string{
+		"no lookahead": "max_agents: 100000", "lookahead 6": remoteHiveSettings + "6\nmax_neighbors: 4",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 2, SlotCount: 16})
+			town := startHive(t, steadyHive, 100, "steps: 120\n"+settings, "")
+			faultDue := make(chan chan struct{}, 6)
+			town.onCall.Store(new(func(callCount int64, request *http.Request) {
+				if callCount%400 == 0 && callCount <= 400*int64(cap(faultDue)) {
+					release := make(chan struct{})
+					faultDue <- release
+					select {
+					case <-release:
+					case <-request.Context().Done():
+					}
+				}
+			}))
+			run := cluster.submitRun(t, town.path)
+			for index := range cap(faultDue) {
+				waitUntil(t, "a call is blocked", func() bool { return len(faultDue) > 0 })
+				_, body := cluster.fetchPath(t, "/v1/cluster")
+				leaderID := parseJSON[struct{ Shards []struct{ Leader int } }](t, body).Shards[0].Leader
+				victims := [][]*localcluster.Process{{cluster.Servers[max(leaderID, 1)-1]}, cluster.Workers[:1],
+					cluster.Servers}[index%3]
+				for _, victim := range victims {
+					victim.Kill()
+				}
+				close(<-faultDue)
+				for _, victim := range victims {
+					require.NoError(t, victim.Restart())
+				}
+			}
+			town.requireLockstep(run)
+		})
+	}
+}
+
+func TestRunWithoutLivingAgentsIsCompletedAtItsHighestStep(t *testing.T) {
+	t.Parallel()
+	town := startHive(t, hive.Model{SpawnShare: 0.1, RemoveShare: 0.6}, 30, "steps: 1000\n"+remoteHiveSettings+"3", "")
+	run := getSharedCluster(t, 3).submitRun(t, town.path)
+	steps := town.requireLockstep(run)
+	require.Equal(t, len(steps), strings.Count(run.fetchBody("/stream"), "\ndata: ["))
+	requireLines(t, slices.Concat(steps...), run.runCommand("export", "--follow"))
+}
+
+func TestRunPausesAboveMaxAgentsUntilItIsRaised(t *testing.T) {
+	t.Parallel()
+	town := startHive(t, steadyHive, 20, "steps: 30\nmax_agents: 30", "")
+	run := getSharedCluster(t, 3).submitRun(t, town.path)
+	waitUntil(t, "the run is paused", func() bool { return run.getStatus().State == "paused" })
+	require.Contains(t, run.getStatus().Reason, "max_agents is 30")
+	for _, lowered := range []string{"max_agents: 29", ""} {
+		process := run.startSubmit(editScenario(t, town.path, "max_agents: 30", lowered))
+		process.requireExit(2)
+		require.Contains(t, process.stderr.String(), "max_agents")
+	}
+	run.startSubmit(editScenario(t, town.path, "max_agents: 30", "max_agents: 1000")).requireExit(0)
+	run.runCommand("resume")
+	town.requireLockstep(run)
+}
+
+func TestLargeChildrenAreSavedWithTheirParent(t *testing.T) {
+	t.Parallel()
+	town := startHive(t, hive.Model{QueenCount: 2, SpawnShare: 0.3, RemoveShare: 0.6, PrivateBytes: 500_000}, 6,
+		"steps: 8\nmax_agents: 1000", "")
+	town.requireLockstep(getSharedCluster(t, 3).submitRun(t, town.path))
+}
+
+func TestReadsOfARunWithBirths(t *testing.T) {
+	t.Parallel()
+	town := startHive(t, steadyHive, 30, "steps: 20\n"+remoteHiveSettings+"3", "")
+	run := getSharedCluster(t, 3).submitRun(t, town.path)
+	steps := town.requireLockstep(run)
+	type line struct {
+		ID, Parent string
+		Step       int
+		Removed    bool
+	}
+	linesByID := map[string][]string{}
+	for step, lines := range steps {
+		ids := []string{}
+		for _, text := range lines {
+			id := parseJSON[line](t, text).ID
+			ids, linesByID[id] = append(ids, id), append(linesByID[id], text)
+		}
+		requireLines(t, lines, run.fetchBody(fmt.Sprint("/snapshots/", step)))
+		require.Equal(t, ids, parseJSON[struct{ IDs []string }](t,
+			run.fetchBody(fmt.Sprint("/agents?step=", step))).IDs)
+	}
+	for id, lines := range linesByID {
+		first, last := parseJSON[line](t, lines[0]), parseJSON[line](t, lines[len(lines)-1])
+		for step := max(0, first.Step-1); step <= min(20, last.Step+3); step++ {
+			if path := fmt.Sprintf("/agents/%s/steps/%d", id, step); step < first.Step || step > last.Step {
+				run.requireHTTPError(path, http.StatusNotFound, "not_found")
+			} else {
+				require.Equal(t, lines[step-first.Step], strings.TrimSpace(run.fetchBody(path)))
+			}
+		}
+		if first.Step == 4 {
+			requireLines(t, lines, run.runCommand("export", "--agent", id))
+		}
+	}
+	run.requireHTTPError("/agents/"+world.DeriveChildID("nobody", 3, 0)+"/steps/3", http.StatusNotFound, "not_found")
+	run.requireHTTPError("/agents/0/steps/0?by=index", http.StatusBadRequest, "invalid_argument")
+	requireLines(t, slices.Concat(steps[7:13]...), run.runCommand("export", "--steps", "7:12"))
+	run.runCommand("verify", "--steps", "7:12")
+	run.runCommand("export", "--output", filepath.Join(t.TempDir(), "run.parquet"))
+}
+
+func TestRewindOfARunWithBirthsRestoresItsPopulation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	town := startHive(t, steadyHive, 60, "steps: 40\n"+remoteHiveSettings+"3", "")
+	directory, backup := t.TempDir(), t.TempDir()
+	startRun := func(callCount int) *process {
+		return startOutstep(t, "run", town.path, "--data-dir", directory, "--shards", "3", "--workers", "1",
+			"--set", fmt.Sprint("model.budget.calls=", callCount))
+	}
+	startCommand := func(arguments ...string) *process {
+		return startOutstep(t, append(arguments, "hive", "--data-dir", directory)...)
+	}
+	startRun(300).requireExit(1, "paused")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
+	startRun(1200).requireExit(1, "paused")
+	for _, server := range []string{"server-1", "server-2", "server-3"} {
+		path := filepath.Join(directory, server, "shard-1")
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, os.Rename(filepath.Join(backup, server, "shard-1"), path))
+	}
+	countSavedSteps := func() int {
+		return parseJSON[runStatus](t, startCommand("status", "--json").requireExit(0)).SavedSteps
+	}
+	countBefore, report := countSavedSteps(), startCommand("rewind").requireExit(0)
+	require.Contains(t, strings.ReplaceAll(report, ",", ""),
+		fmt.Sprintf("discards %d saved steps", countBefore-countSavedSteps()))
+	startRun(100_000).requireExit(0, "resuming")
+	requireLines(t, slices.Concat(town.computeSteps(t, "hive")...), startCommand("export").requireExit(0))
+	startCommand("verify").requireExit(0)
+}
+
+const scriptedBirthSettings = "max_agents: 10000\nlookahead: 4\nradius: 10"
+
+// The verdict on a name must not depend on whether the step that would create it is saved yet.
+func TestNameOfAChildThatIsNeverBornIsInvalid(t *testing.T) {
+	t.Parallel()
+	release := make(chan struct{})
+	model := startModel(t, func(call *call) {
+		switch {
+		case call.Agent.ID == "parent" && call.Step == 1:
+			call.waitForRelease(release)
+			call.sendResponse(http.StatusOK, `{"spawn":[{}]}`)
+		case call.Step == 2 && (call.Agent.ID == "0" || call.Agent.ID == "1"):
+			name := world.DeriveChildID("parent", 1, int(call.Agent.ID[0]-'0'))
+			call.sendResponse(http.StatusOK, fmt.Sprintf(`{"send":[{"to":%q}]}`, name))
+		default:
+			respondIdle(call)
+		}
+	})
+	path := model.writeScenario(t, 8, `{"id":"0","x":0,"y":0}`, `{"id":"1","x":0,"y":99}`,
+		`{"id":"parent","x":99,"y":0}`)
+	run := getSharedCluster(t, 3).submitRun(t, editScenario(t, path, "radius: 10", scriptedBirthSettings),
+		"--set", "model.max_skipped_steps=1")
+	model.waitForCalls(t, 5)
+	time.Sleep(300 * time.Millisecond)
+	require.Equal(t, 1, run.getStatus().MaxStep)
+	close(release)
+	run.runCommand("wait")
+	require.Contains(t, run.fetchBody("/agents/1/steps/2"), "neither an agent of an earlier step")
+	require.Contains(t, run.fetchBody("/agents/"+world.DeriveChildID("parent", 1, 0)+"/inbox/6"), `"from":"0"`)
+	run.runCommand("verify")
+}
+
+func TestInboxOfChildrenOverflowsInIDOrder(t *testing.T) {
+	t.Parallel()
+	model := startModel(t, func(call *call) {
+		switch isChild := call.Agent.ID != "hub"; {
+		case !isChild && call.Step <= 2:
+			call.sendResponse(http.StatusOK, `{"spawn":[{}`+strings.Repeat(",{}", 16)+`]}`)
+		case isChild && call.Step >= 3:
+			call.sendResponse(http.StatusOK, fmt.Sprintf(`{"remove":%t,"send":[{"to":"hub"}%s]}`, call.Step == 4,
+				strings.Repeat(`,{"to":"hub","body":1}`, 70)))
+		default:
+			respondIdle(call)
+		}
+	})
+	path := model.writeScenario(t, 13, `{"id":"hub","x":0,"y":0}`)
+	run := getSharedCluster(t, 3).submitRun(t, editScenario(t, path, "radius: 10", scriptedBirthSettings))
+	run.runCommand("wait")
+	run.runCommand("verify")
+	messageCount := 0
+	for step := 7; step <= 13; step++ {
+		messageCount += strings.Count(run.fetchBody(fmt.Sprint("/agents/hub/inbox/", step)), `"from"`)
+	}
+	require.Equal(t, 2*17*2*71, messageCount)
+}
+
+func TestUnsupportedCommandsRefuseARunWithBirths(t *testing.T) {
+	t.Parallel()
+	town := startHive(t, steadyHive, 5, "steps: 4\nmax_agents: 1000", "")
+	run := getSharedCluster(t, 3).submitRun(t, town.path)
+	run.runCommand("wait")
+	from := fmt.Sprintf("from: {run: %s, step: 2}", run.id)
+	for _, arguments := range [][]string{
+		{"backup", run.id, "--output", filepath.Join(t.TempDir(), "run.backup")},
+		{"diff", run.id, run.id},
+		{"input", run.id, hive.FormatID(0), "2"},
+		{"plan", town.path, "--run-id", run.id},
+		{"submit", editScenario(t, town.path, "agents: {file: agents.jsonl}", from), "--run-id", run.id + "-a"},
+	} {
+		run.cluster.startCommand(t, arguments...).requireExit(2, "max_agents")
+	}
+	path := editScenario(t, town.path, "agents: {file: agents.jsonl}\nsteps: 4\nmax_agents: 1000", "steps: 4\n"+from)
+	run.cluster.startCommand(t, "submit", path, "--run-id", run.id+"-b").requireExit(2, "max_agents")
+}
