@@ -34,7 +34,7 @@ type callKey struct {
 }
 
 func (t *task) getKey() callKey {
-	return callKey{runStep{t.Run, t.AgentStep}, t.computeRecheckDigest(), t.State.Public.Step, t.Private.Step}
+	return callKey{runStep{t.Run, t.oracleStep}, t.computeRecheckDigest(), t.State.Public.Step, t.Private.Step}
 }
 
 // hasLostLease reports whether the task's worker has counted as crashed since the task was assigned.
@@ -179,11 +179,12 @@ func (w *worker) observeRecheck(recheck *task) {
 
 // observeLoss notes the steps of a shard that before has and after lacks. A nil run acknowledges any record.
 func (s *Simulation) observeLoss(shard int, uid world.RunUID, before, after *shardRun) {
-	for agent := world.AgentIndex(shard); int32(agent) < s.agentCount; agent += world.AgentIndex(s.shardCount) {
-		for step := range int(s.getTown(uid).spec.Steps) + 1 {
-			if before == nil || after == nil || step < len(before.records[agent]) &&
-				(step >= len(after.records[agent]) || before.records[agent][step] != after.records[agent][step]) {
-				s.lossTimes[runStep{uid, world.AgentStep{Agent: agent, Step: world.Step(step)}}] = s.now
+	t := s.getTown(uid)
+	for agent := world.AgentIndex(shard); int(agent) < len(t.ids); agent += world.AgentIndex(s.shardCount) {
+		for step := range world.Step(t.spec.Steps) + 1 {
+			if before == nil || after == nil || getState(before.getRecords(agent), step) != nil &&
+				getState(before.getRecords(agent), step) != getState(after.getRecords(agent), step) {
+				s.lossTimes[runStep{uid, world.AgentStep{Agent: agent, Step: step}}] = s.now
 			}
 		}
 	}

@@ -50,7 +50,7 @@ func (s *Simulation) deriveHistory(t *town, lastStep world.Step) *derivation {
 	for step := max(s.firstStep+1, s.history.getLowestClock(t)+1); step <= lastStep; step++ {
 		for agent, records := range d.records {
 			next := world.AgentStep{Agent: world.AgentIndex(agent), Step: step}
-			if len(records) == int(step) && d.classifyStep(next) == idleStep {
+			if len(records) == int(step) && !isRemoved(records) && d.classifyStep(next) == idleStep {
 				d.records[agent] = append(records, records[step-1].deriveNext())
 			}
 		}
@@ -63,7 +63,7 @@ func (state *agentState) deriveNext() *agentState {
 	period := state.period
 	next := &agentState{period: period, Record: world.Record{
 		AgentStep: world.AgentStep{Agent: state.Agent, Step: state.Step + 1}, Position: state.Position,
-		Public: state.Public, Private: state.Private, IdleStepCount: 1,
+		ID: state.ID, Public: state.Public, Private: state.Private, IdleStepCount: 1,
 		Attributes: state.Attributes, InboxBacklog: state.InboxBacklog,
 		Idle: period.encode(),
 	}}
@@ -105,14 +105,20 @@ func (d *derivation) findStatesWithinRadius(agent world.AgentIndex, step world.S
 		return d.rules.Metric.GetSquaredDistance(d.records[agent][step].Position, other.Position)
 	}
 	for other, records := range d.records {
-		if other != int(agent) && len(records) > int(step) &&
+		if other != int(agent) && getState(records, step) != nil &&
 			getDistance(records[step]) <= d.rules.Radius*d.rules.Radius &&
 			records[step].isInRoomOf(d.records[agent][step]) {
 			found = append(found, records[step])
 		}
 	}
-	slices.SortStableFunc(found, func(a, b *agentState) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+	slices.SortFunc(found, func(a, b *agentState) int {
+		return cmp.Or(cmp.Compare(getDistance(a), getDistance(b)), d.compareIDs(a, b))
+	})
 	return found
+}
+
+func (d *derivation) compareIDs(a, b *agentState) int {
+	return cmp.Compare(d.town.ids[a.Agent], d.town.ids[b.Agent])
 }
 
 func (d *derivation) findNearestStates(agent world.AgentIndex, step world.Step) []*agentState {
@@ -123,7 +129,7 @@ func (d *derivation) findNearestStates(agent world.AgentIndex, step world.Step) 
 // findNeighbors returns them in id order.
 func (d *derivation) findNeighbors(agent world.AgentIndex, step world.Step) []*agentState {
 	neighbors := d.appendFollowedStates(d.findNearestStates(agent, step), d.records[agent][step])
-	slices.SortFunc(neighbors, func(a, b *agentState) int { return cmp.Compare(a.Agent, b.Agent) })
+	slices.SortFunc(neighbors, d.compareIDs)
 	return neighbors
 }
 
@@ -171,10 +177,14 @@ func (d *derivation) checkState(saved *agentState, context string) {
 	}
 }
 
-// listSavedStates omits the initial ones.
+// listSavedStates omits the first one of each agent.
 func (d *derivation) listSavedStates() (states []*agentState) {
 	for agent, records := range d.records {
-		states = append(states, records[d.firstStep+1:d.savedCounts[agent]]...)
+		for step := int(d.firstStep) + 1; step < d.savedCounts[agent]; step++ {
+			if records[step-1] != nil {
+				states = append(states, records[step])
+			}
+		}
 	}
 	return states
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"google.golang.org/protobuf/proto"
 
@@ -45,7 +46,7 @@ type agentState struct {
 	world.Record
 	period *idlePeriod
 	// messagesByRecipient is nil until groupMessages has decoded Send.
-	messagesByRecipient map[world.AgentIndex][]world.InboxMessage
+	messagesByRecipient map[string][]world.InboxMessage
 }
 
 type appliedEntry struct {
@@ -88,6 +89,9 @@ func (run *shardRun) copyUpTo(lastStep world.Step) *shardRun {
 	copied := *run
 	copied.records = nil
 	for _, records := range run.records {
+		if int(lastStep) < len(records) && lastStep >= run.firstStep && records[lastStep] == nil {
+			records = nil // The agent is born later.
+		}
 		copied.records = append(copied.records, slices.Clip(records[:min(len(records), int(lastStep)+1)]))
 	}
 	return &copied
@@ -114,17 +118,24 @@ func (h *shardHistory) isCoveredBy(log raftlog.Contents) bool {
 }
 
 func (h history) getRecords(uid world.RunUID, agent world.AgentIndex) []*agentState {
-	if run := h[agent.GetShard(len(h))].runs[uid]; run != nil {
+	return h[agent.GetShard(len(h))].runs[uid].getRecords(agent)
+}
+
+func (run *shardRun) getRecords(agent world.AgentIndex) []*agentState {
+	if run != nil && int(agent) < len(run.records) {
 		return run.records[agent]
 	}
 	return nil
 }
 
-// getLowestClock returns -1 until every agent is staged.
+// getLowestClock returns -1 until every agent is staged, and world.MaxStep if none is living.
 func (h history) getLowestClock(t *town) world.Step {
 	lowest := world.Step(world.MaxStep)
 	for agent := range world.AgentIndex(len(t.ids)) {
-		lowest = min(lowest, world.Step(len(h.getRecords(t.uid, agent))-1))
+		if records := h.getRecords(t.uid, agent); !isRemoved(records) &&
+			(len(records) > 0 || int(agent) < len(t.initialRecords)) {
+			lowest = min(lowest, world.Step(len(records)-1))
+		}
 	}
 	return lowest
 }
@@ -216,9 +227,14 @@ func (run *shardRun) acceptsOpening(shard int, open *pb.OpenRun) bool {
 
 // appendRecords saves each record that begins at its agent's next step, and passes each of its steps to onSaved.
 func (s *Simulation) appendRecords(run *shardRun, batch *pb.RecordBatch, onSaved func(*agentState)) {
+	isParentSaved := false
 	for encoded := batch.Records; len(encoded) > 0; {
 		var record world.Record
 		encoded = must(world.DecodeRecord(encoded, &record))
+		isParentSaved = isParentSaved && record.IsBirth()
+		if s.hasBirths && !s.admitRecord(run, s.getTown(world.RunUID(batch.RunUid)), &record, isParentSaved) {
+			continue
+		}
 		saved := &run.records[record.Agent]
 		if len(*saved) == 0 && record.Step == run.firstStep {
 			*saved = make([]*agentState, run.firstStep)
@@ -226,6 +242,7 @@ func (s *Simulation) appendRecords(run *shardRun, batch *pb.RecordBatch, onSaved
 		if int(record.Step) != len(*saved) {
 			continue
 		}
+		isParentSaved = true
 		for _, state := range splitRecord(record) {
 			*saved = append(*saved, state)
 			if answer := s.responses[string(state.Output)]; state.IsSpan() {
@@ -240,7 +257,9 @@ func (s *Simulation) appendRecords(run *shardRun, batch *pb.RecordBatch, onSaved
 				}
 			}
 			state.Private.Bytes = (*saved)[state.Private.Step].Private.Bytes
-			onSaved(state)
+			if !state.IsBirth() {
+				onSaved(state)
+			}
 		}
 	}
 }
@@ -260,8 +279,10 @@ func splitRecord(record world.Record) (states []*agentState) {
 
 func (run *shardRun) countIdleSteps() (count int64) {
 	for _, records := range run.records {
-		for _, record := range records[min(len(records), int(run.firstStep)):] {
-			count += int64(record.IdleStepCount)
+		for _, record := range records {
+			if record != nil {
+				count += int64(record.IdleStepCount)
+			}
 		}
 	}
 	return count
@@ -269,7 +290,8 @@ func (run *shardRun) countIdleSteps() (count int64) {
 
 func (run *shardRun) countSavedSteps() (count int64) {
 	for _, records := range run.records {
-		count += int64(max(0, len(records)-1-int(run.firstStep)))
+		firstStep := sort.Search(len(records), func(step int) bool { return records[step] != nil })
+		count += int64(max(0, len(records)-1-firstStep))
 	}
 	return count
 }

@@ -25,7 +25,11 @@ func (t *task) copyRemoteInput() {
 	t.request.Agent.Attributes = t.attributes.ResolveIDs(t.worker.getTown(t.Run).getID)
 	t.request.HasLookahead, t.request.Totals = t.Remote.HasLookahead, t.Remote.Totals
 	for _, message := range t.Remote.Inbox {
-		converted := world.InboxMessage{From: t.IDs[message.Agent], Step: message.Step, Body: message.Body}
+		envelope := world.DecodeEnvelope(message.Body)
+		converted := world.InboxMessage{From: string(envelope.From), Step: message.Step, Body: envelope.Body}
+		if envelope.From == nil {
+			converted.From = t.IDs[message.Agent]
+		}
 		t.request.Inbox = append(t.request.Inbox, converted)
 	}
 	if t.Remote.IsInboxOmitted {
@@ -44,6 +48,9 @@ func (t *task) fetchMessages() {
 		Run: &pb.ShardRun{RunUid: uint64(t.Run)}, Generation: t.Generation,
 		Cursors:  []*pb.MailboxKey{pb.NewMailboxKey(t.Agent, t.Remote.InboxCursor)},
 		LastStep: int32(t.Step) - t.Description.Spec.Lookahead,
+	}
+	if w.hasBirths {
+		request.Cursors[0].Recipient = int32(world.GetMailbox(t.request.Agent.ID))
 	}
 	var page *pb.MessageList
 	shard := read.remainingShardCount - 1
@@ -69,6 +76,10 @@ func (t *task) mergeMessages() {
 	t.worker.counts[inboxReadEvent]++
 	merged := &pb.MessageList{Messages: t.inboxRead.messages}
 	slices.SortFunc(merged.Messages, func(a, b *pb.Message) int { return a.Key.Compare(b.Key) })
+	if t.worker.hasBirths {
+		t.request.Inbox, t.inboxRead.messages = t.selectEnvelopes(merged.Messages), nil
+		return
+	}
 	for _, message := range merged.Messages {
 		if message.From == "" {
 			message.From = t.IDs[message.Key.Sender]

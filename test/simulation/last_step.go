@@ -101,7 +101,8 @@ func (s *Simulation) checkClocksAtPauseStep(entry *pb.Run) {
 		return
 	}
 	s.counts["reached pause step"]++
-	if lowest, highest := s.history.getLowestClock(t), s.history.getHighestClock(t); lowest != highest {
+	if lowest, highest := s.history.getLowestClock(t), s.history.getHighestClock(t); lowest != highest &&
+		lowest != world.MaxStep {
 		fail("early pause: run %d is %s, but has clocks from %d to %d", t.uid, entry.Reason, lowest, highest)
 	}
 }

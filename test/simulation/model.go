@@ -49,6 +49,9 @@ func (s *Simulation) callModel(t *task) (latency time.Duration, outcome pb.Outco
 	} else {
 		drawn := s.drawRecord(t)
 		record, t.responder = world.AppendRecord(nil, drawn), s.drawResponder(drawn)
+		if s.hasBirths {
+			record = s.drawFamily(t, drawn)
+		}
 	}
 	s.observeCall(t, outcome)
 	latency = s.drawLogDuration(s.minLatency, s.maxLatency)
@@ -79,7 +82,7 @@ func (s *Simulation) drawRecord(t *task) *world.Record {
 	if s.drawBool(s.changeRate) {
 		record.Private = value
 	}
-	if s.hasRemoteEffects {
+	if s.hasRemoteEffects && !s.hasBirths {
 		record.Attributes, record.Send = s.drawAttributes(t.AgentStep, t.attributes), s.drawMessages(t.Step)
 		record.InboxBacklog = t.inboxBacklog
 	}

@@ -72,17 +72,20 @@ func (s *Simulation) checkTask(task *coordinator.Task) *world.Request {
 	if s.openTimes[task.Generation] <= s.getPartialRollbackTime() || !s.history[0].catalog[task.Run].IsVisible() {
 		return nil
 	}
-	t := s.getTown(task.Run)
+	t, step := s.getTown(task.Run), s.getOracleStep(task)
 	t.sentOpenTimes[task.Step] = max(t.sentOpenTimes[task.Step], s.openTimes[task.Generation])
 	s.checkSkew(t, task.Step)
 	derived := s.deriveHistory(t, task.Step-1)
-	if derived.classifyStep(task.AgentStep) == idleStep {
+	if state := getState(derived.records[step.Agent], step.Step-1); state == nil || state.IsRemoved {
+		fail("call outside a life: step %d of agent %q of run %d was dispatched", step.Step, t.ids[step.Agent], t.uid)
+	}
+	if derived.classifyStep(step) == idleStep {
 		fail("call of an idle step: step %d of agent %d of run %d was dispatched", task.Step, task.Agent, t.uid)
 	}
 	if !task.Predicted {
-		derived.checkInputIsSaved(task.AgentStep)
+		derived.checkInputIsSaved(step)
 	}
-	return derived.buildRequest(task.AgentStep)
+	return derived.buildRequest(step)
 }
 
 func (s *Simulation) checkSkew(t *town, step world.Step) {
@@ -171,6 +174,10 @@ func (s *Simulation) checkFinalState(t *town) {
 		if s.hasRemoteEffects {
 			s.countRemoteEvents(derived, saved)
 		}
+	}
+	if s.hasBirths {
+		s.checkFinalPopulation(t, lastStep)
+		return
 	}
 	verifier, expected := lockstep.NewVerifier(s.getLockstepConfig(t), t.ids), make([][]byte, s.shardCount)
 	for step := s.firstStep; step <= lastStep; step++ {

@@ -44,5 +44,6 @@ func (t *task) encodePrivate(record *world.Record, value []byte) {
 	if t.privateVersion.Bytes == nil {
 		t.privateVersion = delta.NewFullVersion(t.Private)
 	}
-	t.worker.privateCaches[t.getCacheKey()] = t.privateVersion.EncodeNext(record, value, len(t.IDs))
+	t.worker.privateCaches[t.getCacheKey()] = t.privateVersion.EncodeNext(record, value,
+		int(t.Description.Spec.AgentCount))
 }

@@ -27,22 +27,30 @@ func (state *agentState) isInRoomOf(other *agentState) bool {
 // appendFollowedStates appends those that neighbors lacks.
 func (d *derivation) appendFollowedStates(neighbors []*agentState, follower *agentState) []*agentState {
 	_, follows, _ := follower.Attributes.Split()
-	for agent := range follows.All() {
-		if records := d.records[agent]; len(records) > int(follower.Step) &&
-			!slices.Contains(neighbors, records[follower.Step]) {
-			neighbors = append(neighbors, records[follower.Step])
+	var agents []world.AgentIndex
+	if d.town.agentsByID == nil {
+		agents = slices.Collect(follows.All())
+	}
+	for id := range follows.IDs() {
+		if agent, isKnown := d.town.agentsByID[string(id)]; isKnown {
+			agents = append(agents, agent)
+		}
+	}
+	for _, agent := range agents {
+		if state := getState(d.records[agent], follower.Step); state != nil && !slices.Contains(neighbors, state) {
+			neighbors = append(neighbors, state)
 		}
 	}
 	return neighbors
 }
 
 // groupMessages caches its result, because every derivation reads all earlier states.
-func (state *agentState) groupMessages(senderID string) map[world.AgentIndex][]world.InboxMessage {
+func (state *agentState) groupMessages(t *town) map[string][]world.InboxMessage {
 	if state.messagesByRecipient == nil && state.Send != nil {
-		state.messagesByRecipient = map[world.AgentIndex][]world.InboxMessage{}
-		for recipient, body := range state.Send.All() {
-			message := world.InboxMessage{From: senderID, Step: state.Step, Body: body}
-			state.messagesByRecipient[recipient] = append(state.messagesByRecipient[recipient], message)
+		state.messagesByRecipient = map[string][]world.InboxMessage{}
+		for _, sent := range state.Send.ResolveIDs(t.getID) {
+			message := world.InboxMessage{From: t.ids[state.Agent], Step: state.Step, Body: sent.Body}
+			state.messagesByRecipient[sent.To] = append(state.messagesByRecipient[sent.To], message)
 		}
 	}
 	return state.messagesByRecipient
@@ -58,16 +66,20 @@ func (d *derivation) buildMailbox(recipient world.AgentIndex) *mailbox {
 		}
 	}
 	for step, endStep := int(d.firstStep)+1, slices.Max(d.savedCounts); step < endStep; step++ {
-		for sender, records := range d.records {
-			if step >= len(records) {
+		for _, records := range d.records {
+			if getState(records, world.Step(step)) == nil {
 				continue
 			}
-			if part := records[step].groupMessages(d.town.ids[sender])[recipient]; part != nil {
+			if part := records[step].groupMessages(d.town)[d.town.ids[recipient]]; part != nil {
 				parts = append(parts, part)
 			}
 		}
 	}
-	return &mailbox{messages: slices.Concat(parts...), deliveredCounts: make([]int, d.firstStep+1)}
+	box := &mailbox{messages: slices.Concat(parts...), deliveredCounts: make([]int, d.firstStep+1)}
+	if d.town.agentsByID != nil {
+		sortInbox(box.messages)
+	}
+	return box
 }
 
 // listDueMessages requires the agent's state at the step before. The result may exceed world.MaxInboxCount.
@@ -84,7 +96,7 @@ func (d *derivation) listDueMessages(step world.AgentStep) []world.InboxMessage 
 	}
 	for next := world.Step(len(box.deliveredCounts)); next < step.Step; next++ {
 		count := box.deliveredCounts[next-1]
-		if !d.records[step.Agent][next].IsSpan() {
+		if state := d.records[step.Agent][next]; state != nil && !state.IsSpan() && !state.IsBirth() {
 			count = min(count+world.MaxInboxCount, countDue(next))
 		}
 		box.deliveredCounts = append(box.deliveredCounts, count)
@@ -98,7 +110,7 @@ func (d *derivation) sumCounters(step world.Step) world.Counters {
 	}
 	sums := map[string]int64{}
 	for _, records := range d.records {
-		if len(records) > int(step) {
+		if getState(records, step) != nil {
 			_, _, counters := records[step].Attributes.Split()
 			for name, amount := range counters.All() {
 				sums[string(name)] += amount

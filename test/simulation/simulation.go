@@ -35,6 +35,7 @@ type Simulation struct {
 	modelSettings
 	regionSettings
 	remoteSettings
+	birthSettings
 	callLog
 
 	logger                        *slog.Logger
@@ -143,6 +144,9 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		}
 		options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}
 		s.logger = slog.New(slog.NewTextHandler(log, options))
+	}
+	if seed >= firstBirthSeed {
+		seed = s.drawBirthSettings(seed)
 	}
 	if s.hasMissingKeys = seed >= firstMissingKeySeed; s.hasMissingKeys {
 		seed = seed - firstMissingKeySeed + firstCorruptionSeed

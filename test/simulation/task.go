@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +25,7 @@ type task struct {
 	session    *session
 	handle     *calltable.Task
 	assignTime time.Duration
+	oracleStep world.AgentStep
 
 	request        world.Request
 	requestDigest  uint64
@@ -55,7 +55,7 @@ type valueReference struct {
 func newTask(receiver *session, assigned coordinator.Task, expectedRequest *world.Request) *task {
 	w := receiver.worker
 	t := &task{Task: assigned, worker: w, session: receiver, assignTime: w.now, expectedRequest: expectedRequest}
-	t.isRepeatable, t.unknownWorkers = t.isSpeculative(), w.unknownWorkers
+	t.isRepeatable, t.unknownWorkers, t.oracleStep = t.isSpeculative(), w.unknownWorkers, w.getOracleStep(&assigned)
 	t.handle = &calltable.Task{
 		CallID: uint64(t.Call), Run: t.Run, AgentStep: t.AgentStep, Shard: t.Agent.GetShard(w.shardCount),
 		Generation: t.Generation, Predicted: t.Predicted, Recheck: t.Recheck,
@@ -63,11 +63,19 @@ func newTask(receiver *session, assigned coordinator.Task, expectedRequest *worl
 		QueuedBytes: taskBytes, RequestBytes: taskBytes, Payload: t, Description: t.Description,
 	}
 	t.request = world.Request{Run: t.Description.Name, Step: t.Step, Neighbors: make([]world.Agent, len(t.Neighbors))}
-	t.copyState(&t.request.Agent, t.Agent, t.State)
+	ids := t.InputIDs
+	for index := 0; t.InputIDs == nil && index <= len(t.Neighbors); index++ {
+		agent := t.Agent
+		if index < len(t.Neighbors) {
+			agent = t.Neighbors[index].Agent
+		}
+		ids = append(ids, t.IDs[agent])
+	}
+	t.copyState(&t.request.Agent, ids[len(t.Neighbors)], t.Agent, t.State)
 	t.copyValue(&t.request.Agent.Private, t.Agent, &t.Private, true)
-	compareAgents := func(a, b world.Neighbor) int { return cmp.Compare(a.Agent, b.Agent) }
-	for index, neighbor := range slices.SortedFunc(slices.Values(t.Neighbors), compareAgents) {
-		t.copyState(&t.request.Neighbors[index], neighbor.Agent, neighbor.State)
+	for index, id := range slices.Sorted(slices.Values(ids[:len(t.Neighbors)])) {
+		neighbor := t.Neighbors[slices.Index(ids, id)]
+		t.copyState(&t.request.Neighbors[index], id, neighbor.Agent, neighbor.State)
 	}
 	t.copyRemoteInput()
 	return t
@@ -77,8 +85,8 @@ func (t *task) isSpeculative() bool {
 	return t.KeyVariant == uint64(t.Call)
 }
 
-func (t *task) copyState(destination *world.Agent, agent world.AgentIndex, state world.State) {
-	destination.ID, destination.Position = t.IDs[agent], state.Position
+func (t *task) copyState(destination *world.Agent, id string, agent world.AgentIndex, state world.State) {
+	destination.ID, destination.Position = id, state.Position
 	t.copyValue(&destination.Public, agent, state.Public, false)
 }
 
@@ -164,6 +172,10 @@ func (t *task) finishCall(outcome pb.Outcome, record []byte) {
 		t.isRunning = false
 		report := &pb.CallReport{CallId: t.handle.CallID, Outcome: outcome, Unbilled: !t.isSent}
 		t.worker.table.SetResponder(t.handle, t.responder)
+		if t.worker.hasBirths && record != nil && t.worker.drawBool(t.worker.undecidedRate) {
+			t.worker.table.HoldRecord(t.handle)
+			t.worker.updateLater(undecidedPollInterval, t.decideNames)
+		}
 		t.worker.table.FinishCall(t.handle, report, record)
 	}
 }

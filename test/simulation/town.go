@@ -17,6 +17,8 @@ type town struct {
 	name string
 	spec *pb.RunSpec
 	ids  []string
+	// agentsByID is nil without births. With them, ids also has every child so far, and "" for unused indexes.
+	agentsByID map[string]world.AgentIndex
 	// initialRecords and initialPeriods are indexed by agent. Only a fork has periods or carriedMessages.
 	initialRecords  []world.Record
 	initialPeriods  []*idlePeriod
@@ -79,6 +81,9 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 	if s.hasRemoteEffects {
 		s.drawRemoteSpec(t)
 	}
+	if s.hasBirths {
+		t.allowBirths()
+	}
 	s.towns = append(s.towns, t)
 	return t
 }
@@ -87,12 +92,13 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 func (t *town) buildStagingCommands(shard, shardCount int) []*pb.Command {
 	create := &pb.CreateRun{
 		RunUid: uint64(t.uid), AgentCount: t.spec.AgentCount, FirstStep: t.spec.FirstStep, LastStep: t.spec.Steps,
+		HasBirths: t.spec.HasBirths(),
 	}
 	stage := &pb.StageAgents{Batch: &pb.RecordBatch{RunUid: uint64(t.uid)}}
 	if shard == 0 {
-		stage.Ids = t.ids
+		stage.Ids = t.ids[:len(t.initialRecords)]
 	}
-	for agent := shard; agent < len(t.ids); agent += shardCount {
+	for agent := shard; agent < len(t.initialRecords); agent += shardCount {
 		stage.Batch.Records = world.AppendRecord(stage.Batch.Records, &t.initialRecords[agent])
 	}
 	commands := []*pb.Command{
