@@ -121,9 +121,12 @@ type WorkerMessage struct {
 	ReturnedRecheckIds []uint64 `protobuf:"varint,9,rep,packed,name=returned_recheck_ids,json=returnedRecheckIds,proto3" json:"returned_recheck_ids,omitempty"`
 	// Results that could be saved, except that the run's description does not list their responder. Each waits for a
 	// recheck or a cancellation. Its report is in this message or in an earlier one.
-	HeldResults   []*HeldResult `protobuf:"bytes,60,rep,name=held_results,json=heldResults,proto3" json:"held_results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeldResults []*HeldResult `protobuf:"bytes,60,rep,name=held_results,json=heldResults,proto3" json:"held_results,omitempty"`
+	// Results that could be saved, except that they name a child that an unsaved step may spawn. The worker saves or
+	// discards each once that step is saved.
+	UndecidedCallIds []uint64 `protobuf:"varint,61,rep,packed,name=undecided_call_ids,json=undecidedCallIds,proto3" json:"undecided_call_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WorkerMessage) Reset() {
@@ -222,6 +225,13 @@ func (x *WorkerMessage) GetReturnedRecheckIds() []uint64 {
 func (x *WorkerMessage) GetHeldResults() []*HeldResult {
 	if x != nil {
 		return x.HeldResults
+	}
+	return nil
+}
+
+func (x *WorkerMessage) GetUndecidedCallIds() []uint64 {
+	if x != nil {
+		return x.UndecidedCallIds
 	}
 	return nil
 }
@@ -1110,7 +1120,7 @@ var File_outstep_v1_work_proto protoreflect.FileDescriptor
 const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/work.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xc9\x03\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xf7\x03\n" +
 	"\rWorkerMessage\x12<\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x18.outstep.v1.AnnouncementR\fannouncement\x120\n" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
@@ -1121,7 +1131,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\awarning\x18\a \x01(\tR\awarning\x12.\n" +
 	"\x13cannot_send_records\x18\b \x01(\bR\x11cannotSendRecords\x120\n" +
 	"\x14returned_recheck_ids\x18\t \x03(\x04R\x12returnedRecheckIds\x129\n" +
-	"\fheld_results\x18< \x03(\v2\x16.outstep.v1.HeldResultR\vheldResults\"Z\n" +
+	"\fheld_results\x18< \x03(\v2\x16.outstep.v1.HeldResultR\vheldResults\x12,\n" +
+	"\x12undecided_call_ids\x18= \x03(\x04R\x10undecidedCallIds\"Z\n" +
 	"\n" +
 	"HeldResult\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +

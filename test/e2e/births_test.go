@@ -345,9 +345,9 @@ func TestUnsupportedCommandsRefuseARunWithBirths(t *testing.T) {
 	town := startHive(t, steadyHive, 5, "steps: 4\nmax_agents: 1000", "")
 	run := getSharedCluster(t, 3).submitRun(t, town.path)
 	run.runCommand("wait")
+	run.startCommand("backup", "--output", filepath.Join(t.TempDir(), "run.backup")).requireExit(1, "max_agents")
 	from := fmt.Sprintf("from: {run: %s, step: 2}", run.id)
 	for _, arguments := range [][]string{
-		{"backup", run.id, "--output", filepath.Join(t.TempDir(), "run.backup")},
 		{"diff", run.id, run.id},
 		{"input", run.id, hive.FormatID(0), "2"},
 		{"plan", town.path, "--run-id", run.id},

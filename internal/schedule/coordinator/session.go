@@ -95,6 +95,9 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 		core.dispatcher.PreloadReports(sender.workerID, message.GetReports(), index)
 		core.dispatcher.FinishCall(core.now, sender.workerID, core.checkResponder(sender.workerID, report))
 	}
+	for _, id := range message.GetUndecidedCallIds() {
+		core.dispatcher.MarkUndecided(sender.workerID, dispatch.CallID(id))
+	}
 	for _, held := range message.GetHeldResults() {
 		core.handleHeldResult(sender.workerID, held)
 	}

@@ -90,6 +90,8 @@ type call struct {
 	// adoptionCount sessions have announced the call's result while its step was released, the first at adoptionTime.
 	adoptionCount int32
 	adoptionTime  time.Duration
+	// isUndecided is set by MarkUndecided.
+	isUndecided bool
 	// wasUnsavedAtScan is set by recheckUnsavedResults.
 	wasUnsavedAtScan bool
 	// These two belong to callIndex.
@@ -213,6 +215,9 @@ func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 		counts.canceled += delta
 	case call.state == callDisconnected, call.state == callSucceeded && call.kind == kindOrdinary:
 		counts.saving += delta
+		if call.isUndecided && call.state == callSucceeded {
+			counts.undecided += delta
+		}
 	}
 }
 

@@ -120,7 +120,10 @@ func (dispatcher *Dispatcher) recheckUnsavedResults(now time.Duration) {
 	}
 	slices.SortFunc(overdueCalls, compareCallIDs)
 	for _, call := range overdueCalls {
-		call.run.recordFailure(now, call, call.worker.formatError("it has the result, which the shard has not saved"))
+		if !call.isUndecided {
+			const cause = "it has the result, which the shard has not saved"
+			call.run.recordFailure(now, call, call.worker.formatError(cause))
+		}
 	}
 	dispatcher.recheckQueue = append(dispatcher.recheckQueue, overdueCalls...)
 }

@@ -85,6 +85,8 @@ type callCounts struct {
 	running, canceled, speculative int
 	// saving counts the other calls that end without a further call, by a save or a timeout.
 	saving int
+	// undecided is the part of saving that may need a further call after all.
+	undecided int
 	// attached counts the calls whose state isAttached.
 	attached int
 }

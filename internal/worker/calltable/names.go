@@ -11,6 +11,14 @@ func (table *Table) HoldRecord(task *Task) {
 	}
 }
 
+// reportUndecided tells each session that the record may wait for a call that has not started.
+func (table *Table) reportUndecided(call *call) {
+	if call.hasUndecidedName && call.validity == validityConfirmed && call.record != nil {
+		table.undecidedIDs = append(table.undecidedIDs, call.CallID)
+		table.addAction(ActionSendMessage, nil)
+	}
+}
+
 // IsUndecided reports whether the task's record still waits for DecideNames.
 func (table *Table) IsUndecided(task *Task) bool {
 	return task.call != nil && task.call.hasUndecidedName && task.call.record != nil

@@ -49,6 +49,7 @@ func (table *Table) getShard(id int) *shard {
 // saveIfConfirmed must be called when a call gets its record, and when it becomes confirmed.
 func (table *Table) saveIfConfirmed(call *call) bool {
 	table.holdUnlistedResult(call)
+	table.reportUndecided(call)
 	if !call.isSaving() {
 		return false
 	}

@@ -118,6 +118,7 @@ func (table *Table) TakeMessage() *pb.WorkerMessage {
 	table.finished, table.discardedIDs = table.finished[:0], nil
 	message.ReturnedRecheckIds, table.returnedRecheckIDs = table.returnedRecheckIDs, nil
 	message.HeldResults, table.heldResults = table.heldResults, nil
+	message.UndecidedCallIds, table.undecidedIDs = table.undecidedIDs, nil
 	if table.barrierCallCount == 0 {
 		message.Barrier, table.barrier = table.barrier, 0
 	}
@@ -160,6 +161,6 @@ func (table *Table) EndSession() {
 	}
 	table.finished = slices.DeleteFunc(table.finished, func(call *call) bool { return call.phase == phaseReported })
 	table.discardedIDs, table.returnedRecheckIDs, table.barrier, table.barrierCallCount = nil, nil, 0, 0
-	table.heldResults = nil
+	table.heldResults, table.undecidedIDs = nil, nil
 	clear(table.shards)
 }

@@ -142,6 +142,7 @@ type Table struct {
 	// finished holds the calls in phaseFinished.
 	finished                         []*call
 	discardedIDs, returnedRecheckIDs []uint64
+	undecidedIDs                     []uint64
 	heldResults                      []*pb.HeldResult
 	// barrier is the newest barrier not yet echoed, or 0. barrierCallCount calls block it.
 	barrier          uint64
