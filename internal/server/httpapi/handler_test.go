@@ -142,11 +142,12 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 		Attributes: world.EncodeAttributes([]byte("hall"), world.EncodeFollows([]world.AgentIndex{0}),
 			world.EncodeCounters(map[string]int64{"coins": 1})),
 		Send: world.SentMessages(nil).AppendMessage(0, nil), Error: []byte("failed"),
+		Parent: []byte("bo"), IsRemoved: true,
 	}
 	examples := map[string][]byte{"Record": world.AppendRecordJSON(nil, "", record, []string{"ada"})}
 	for _, value := range []any{
-		api.ErrorResponse{}, api.Error{}, api.RunList{}, api.RunStatus{}, api.ModelChange{}, api.Activity{},
-		api.StepStatus{},
+		api.ErrorResponse{}, api.Error{}, api.RunList{}, api.ModelChange{}, api.Activity{},
+		api.RunStatus{MaxAgents: 1, LivingCount: new(1)}, api.StepStatus{},
 		api.Submission{}, api.AgentList{}, api.Explanation{}, api.Map{}, api.Cluster{}, api.Node{}, api.Shard{},
 		api.Rewind{}, api.ScanRequest{}, api.ServerAddress{}, api.ServerList{}, api.MembershipChange{},
 		api.InitResult{},
