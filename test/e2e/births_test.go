@@ -284,6 +284,35 @@ func TestRewindOfARunWithBirthsRestoresItsPopulation(t *testing.T) {
 	startCommand("verify").requireExit(0)
 }
 
+func TestRunWithBirthsContinuesFromABackupWithAnotherShardCount(t *testing.T) {
+	t.Parallel()
+	for name, model := range map[string]hive.Model{
+		"steady": steadyHive, "extinct": {SpawnShare: 0.15, RemoveShare: 0.5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			town := startHive(t, model, 60, "steps: 40\n"+remoteHiveSettings+"4", "")
+			current := getSharedCluster(t, 1).submitRun(t, town.path, "--set", "model.budget.calls=100")
+			for index, shardCount := range []int{3, 1, 3} {
+				waitUntil(t, "the run has stopped", func() bool { return current.getStatus().State != "running" })
+				backupPath, status := current.writeBackup(), current.getStatus()
+				steps := fmt.Sprint(":", status.MinStep)
+				expected := current.exportAllFields("--steps", steps)
+				current.runCommand("delete")
+				current = &run{t, getSharedCluster(t, shardCount), current.id}
+				current.cluster.startCommand(t, "restore", backupPath).requireExit(0)
+				require.Equal(t, expected, current.exportAllFields("--steps", steps))
+				budget := fmt.Sprint("model.budget.calls=", []int{900, 1800, 100_000}[index])
+				current.startSubmit(town.path, "--set", budget).requireExit(0)
+				if current.getStatus().State == "paused" {
+					current.runCommand("resume")
+				}
+			}
+			town.requireLockstep(current)
+		})
+	}
+}
+
 const scriptedBirthSettings = "max_agents: 10000\nlookahead: 4\nradius: 10"
 
 // The verdict on a name must not depend on whether the step that would create it is saved yet.
@@ -345,7 +374,6 @@ func TestUnsupportedCommandsRefuseARunWithBirths(t *testing.T) {
 	town := startHive(t, steadyHive, 5, "steps: 4\nmax_agents: 1000", "")
 	run := getSharedCluster(t, 3).submitRun(t, town.path)
 	run.runCommand("wait")
-	run.startCommand("backup", "--output", filepath.Join(t.TempDir(), "run.backup")).requireExit(1, "max_agents")
 	from := fmt.Sprintf("from: {run: %s, step: 2}", run.id)
 	for _, arguments := range [][]string{
 		{"diff", run.id, run.id},

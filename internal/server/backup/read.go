@@ -28,7 +28,7 @@ type Reader struct {
 	inboxes *inboxTracker
 	// visitSpan is set by ReadRecords.
 	visitSpan func(*world.Record) error
-	// digest and ids are nil unless the run can carry messages.
+	// digest is nil unless the run can carry messages, and so is ids without births.
 	digest *pb.AgentsDigest
 	ids    []string
 }
@@ -48,9 +48,6 @@ func NewReader(readBlock func() (*pb.BackupBlock, error)) (*Reader, error) {
 		settings.CheckRange("min_step", reader.Header.GetMinStep(), spec.GetFirstStep(), spec.GetSteps()),
 	); err != nil {
 		return nil, backupfile.NewInvalidError("header: %w", err)
-	}
-	if spec.HasBirths() {
-		return nil, backupfile.NewInvalidError("header: a run with max_agents cannot be restored")
 	}
 	reader.cut = newCut(reader.Header, func(span *world.Record) error { return reader.visitSpan(span) })
 	if lookahead := reader.cut.rules.Lookahead; lookahead > 0 {
@@ -88,7 +85,7 @@ func (reader *Reader) ReadIDs(visit func(first world.AgentIndex, ids []string) e
 			return err
 		}
 		idCount += len(ids)
-		if reader.digest != nil {
+		if reader.digest != nil || reader.cut.rules.HasBirths {
 			reader.ids = append(reader.ids, ids...)
 		}
 		if err := reader.advanceBlock(); err != nil {
@@ -101,6 +98,9 @@ func (reader *Reader) ReadIDs(visit func(first world.AgentIndex, ids []string) e
 // ReadRecords passes each record of the cut, in stored form, and its encoding to visit, which may retain neither.
 // Each agent's records are in step order.
 func (reader *Reader) ReadRecords(visit func(record *world.Record, encoded []byte) error) error {
+	if reader.cut.rules.HasBirths {
+		return reader.readPopulation(visit)
+	}
 	var visitErr error
 	visitRecord := func(record *world.Record, encoded []byte) error {
 		if reader.digest != nil && record.Step == reader.cut.firstStep {
@@ -164,6 +164,9 @@ func (reader *Reader) ReadTrailer() (*pb.BackupTrailer, error) {
 	expectedSpec := proto.CloneOf(earlier.GetSpec())
 	expectedSpec.Model, expectedSpec.ParamChanges = later.GetSpec().GetModel(), later.GetSpec().GetParamChanges()
 	expectedSpec.Origin, expectedSpec.Labels = later.GetSpec().GetOrigin(), later.GetSpec().GetLabels()
+	if expectedSpec.HasBirths() {
+		expectedSpec.MaxAgents = max(expectedSpec.MaxAgents, later.GetSpec().GetMaxAgents())
+	}
 	if later.GetName() != earlier.GetName() || !proto.Equal(later.GetSpec(), expectedSpec) {
 		return nil, backupfile.NewInvalidError("the header and the trailer describe different runs")
 	}

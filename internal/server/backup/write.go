@@ -36,8 +36,9 @@ type Source interface {
 	) error
 }
 
-// WriteRun writes a backup that has at least every step that was saved before the call. After an error, which is a gRPC
-// status unless output returned it, the output is truncated, so no reader accepts it.
+// WriteRun writes a backup that has at least every step that was saved before the call, or with births every complete
+// one. After an error, which is a gRPC status unless output returned it, the output is truncated, so no reader
+// accepts it.
 func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer) error {
 	// A restored run has no lineage, so it could not tell that its records come from different histories.
 	if err := source.CheckHistory(ctx, run, world.MaxStep); err != nil {
@@ -66,7 +67,12 @@ func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer)
 			return err
 		}
 	}
-	if err := writeRecords(ctx, source, header, world.Step(progress.GetMaxStep()), file); err != nil {
+	if run.GetSpec().HasBirths() {
+		err = writePopulation(ctx, source, header, ids, file)
+	} else {
+		err = writeRecords(ctx, source, header, world.Step(progress.GetMaxStep()), file)
+	}
+	if err != nil {
 		return err
 	}
 	trailer, err := buildTrailer(ctx, source, run, shards)

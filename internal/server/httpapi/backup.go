@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,7 +19,7 @@ import (
 const backupBufferBytes = 48 << 20
 
 func (handler *handler) serveBackup(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
-	if err := cmp.Or(checkAbortable(request), refuseBirths(run, "backups yet")); err != nil {
+	if err := checkAbortable(request); err != nil {
 		return err
 	}
 	return handler.writeStream(writer, request, run, backupBufferBytes, "application/octet-stream",

@@ -174,7 +174,9 @@ func (update *update) writeRecords(run *run, records []byte) error {
 		}
 		return update.writeRecord(run, record, encoded)
 	}
-	if run.hasBirths {
+	if run.hasBirths && run.pending.getGeneration() == 0 {
+		return run.writeStagedLives(records, storeRecord)
+	} else if run.hasBirths {
 		return run.writeFamilies(records, storeRecord)
 	}
 	return decodeRecords(records, func(record *world.Record, encoded []byte) error {

@@ -85,6 +85,30 @@ func (run *run) writeFamilies(records []byte, store func(record *world.Record, e
 	})
 }
 
+// writeStagedLives is writeFamilies before the first generation. A restored child stands alone, and has the index that
+// addChild gives it: a new one, or the first vacancy.
+func (run *run) writeStagedLives(records []byte, store func(record *world.Record, encoded []byte) error) error {
+	table := &run.pending.table
+	return decodeRecords(records, func(record *world.Record, encoded []byte) error {
+		localIndex := run.getLocalIndex(record.Agent)
+		switch {
+		case !record.IsBirth():
+			if localIndex >= len(table.slots) || table.slots[localIndex].isVacant() || !run.acceptRecord(record) {
+				return nil
+			}
+		case run.validateRecord(record) != nil || !run.hasStep(record.Step) ||
+			!table.restoreChild(localIndex, record.Step):
+			return nil
+		default:
+			run.pending.steps = append(run.pending.steps, record.AgentStep)
+		}
+		if record.IsRemoved {
+			table.removeAgent(run.layout, localIndex)
+		}
+		return store(record, encoded)
+	})
+}
+
 // reusePermit is the latest pb.PutReuseStep.
 type reusePermit struct {
 	generation uint64

@@ -91,6 +91,24 @@ func (table *clockTable) addChild(step, reuseStep world.Step) (localIndex int) {
 	return localIndex
 }
 
+// restoreChild reports whether addChild can give the child localIndex, and if so adds it. Its parent must be living.
+func (table *clockTable) restoreChild(localIndex int, step world.Step) bool {
+	reuseStep := noStep
+	if len(table.vacancies) > 0 && int(uint32(table.vacancies[0])) == localIndex && table.clocks[localIndex] < step {
+		reuseStep = step
+	} else if localIndex != len(table.clocks) {
+		return false
+	}
+	if !table.hasLivingAgent() || step < table.lowest || step > table.highest+1 {
+		return false
+	}
+	if step > table.highest { // The child precedes its parent's record.
+		table.highest, table.agentCounts = step, append(table.agentCounts, 0)
+	}
+	table.addChild(step, reuseStep)
+	return true
+}
+
 // removeAgent ends a life at its clock.
 func (table *clockTable) removeAgent(layout layout, localIndex int) {
 	clock := table.clocks[localIndex]
