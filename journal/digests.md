@@ -35,8 +35,9 @@ that adds a discarded key after a first read.
 Scans that skip the steps without a key, as a backup's does, used to count their steps only at the end, and only unless they were resumed. A
 client resumes after the last record that it got, which could be past the gap. They now compare each step's count before they send it.
 
-`Apply` still halts if it needs the clocks of a run whose unfinished steps lack a key: it could not tell a duplicate from a new record. That
-halt ends with the repair. A peer that is ahead has more records than the store had, and the store's digest picks the right one among them.
+A key that is missing in a run's unfinished steps hides an agent's clock. Reopening that run, as each new term does, needs no clocks. To save a
+record, extend or rewind it, `Apply` still halts, because it could not tell a duplicate from a new record. The leader has then read that key, so
+the halt ends with a repair. A peer that is ahead has more records than the store had, and the store's digest picks the right one among them.
 
 ## Repair
 

@@ -204,6 +204,31 @@ func TestRepair_FindsTheLastRecordOfAnAgentOnAPeerThatIsAhead(t *testing.T) {
 	require.Equal(t, expected, readAllKeys(t, store))
 }
 
+func TestApply_ReopensAndDropsARunWhoseClocksLackARecord(t *testing.T) {
+	store, peer := openWithEveryPrefix(t), openWithEveryPrefix(t)
+	deleteRecords(t, store, testUID, world.AgentStep{Agent: 1, Step: 5})
+	require.NoError(t, store.Close())
+	store = openStore(t, store.config)
+	generation := &pb.Generation{Id: 2, MinStep: 4}
+	for _, replica := range []*Store{store, peer} {
+		applyCommands(t, replica, newTerm, makeOpen(testUID, 1, generation, 0), makeOpen(testUID, 2, generation, 0),
+			makeCreate(1, 1, 0, 9), makeSave(1, makeRecord(0, 0, 1)))
+		applyCommands(t, replica, newTerm, makeOpen(testUID, 2, generation, 0))
+		require.NoError(t, replica.CheckSave(testUID, 2))
+	}
+	require.ErrorIs(t, store.GetDamage(), datadir.ErrCorrupt)
+	requireRepair(t, store, peer)
+	for _, replica := range []*Store{store, peer} {
+		applyCommands(t, replica, makeFencedSave(testUID, 2, makeSteps(2, 5, 6, 1)...))
+	}
+	require.Equal(t, readAllKeys(t, peer), readAllKeys(t, store))
+
+	deleteRecords(t, store, testUID, world.AgentStep{Agent: 1, Step: 6})
+	require.Error(t, verifyContent(store))
+	applyCommands(t, store, makeDrop(testUID))
+	require.NoError(t, errors.Join(store.Repair(t.Context(), nil), verifyContent(store)))
+}
+
 func TestRepair_ComputesALostTableOfDigestsWithoutAPeer(t *testing.T) {
 	store := openWithMessages(t)
 	expected := readAllKeys(t, store)

@@ -64,6 +64,9 @@ func (store *Store) iterateVerifiedRange(keys pebble.KeyRange, visit func(*pebbl
 func (store *Store) verifyReadKeys(
 	snapshot *pebble.Iterator, rewindGeneration uint64, ranges ...pebble.KeyRange,
 ) error {
+	if len(ranges) == 0 {
+		return nil
+	}
 	return store.useBucketReader(snapshot, func(reader *bucketReader) (err error) {
 		reader.isSkipped = func(name []byte) bool {
 			return !hasDigest(reader.migration, name) || store.verified.hasBucket(name, rewindGeneration)

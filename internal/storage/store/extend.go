@@ -7,7 +7,10 @@ import (
 )
 
 // extendRun replaces the run, because readers use its layout without a lock. They repeat their requests.
-func (update *update) extendRun(replaced *run, lastStep world.Step) {
+func (update *update) extendRun(replaced *run, lastStep world.Step) error {
+	if err := update.store.loadClocks(replaced); err != nil {
+		return err
+	}
 	replaced.invalidate(ErrExtended)
 	table := &replaced.pending.table
 	if !table.hasLivingAgent() {
@@ -20,4 +23,5 @@ func (update *update) extendRun(replaced *run, lastStep world.Step) {
 	run.setClocks(*table)
 	run.pending.digests = replaced.pending.digests
 	update.runs[run.uid].run = run
+	return nil
 }

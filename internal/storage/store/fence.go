@@ -102,7 +102,7 @@ func extendReopenings(generation *pb.Generation, reopenings []*pb.Reopening) {
 }
 
 func (update *update) putReopenings(command *pb.PutReopenings) error {
-	return update.modifyRun(command.GetRunUid(), func(run *run) bool {
+	return update.modifyFence(command.GetRunUid(), func(run *run) bool {
 		return run.pending.getGeneration() == command.GetGeneration()
 	}, func(run *run) error {
 		run.pending.lineage = editLastGeneration(run.pending.lineage, func(last *pb.Generation) {
@@ -124,7 +124,7 @@ func (run *run) addBranchPoint(last *pb.Generation) {
 func (update *update) openRun(command *pb.OpenRun) error {
 	generation := command.GetGeneration()
 	isReopening := generation.GetId() == command.GetPreviousGeneration()
-	return update.modifyRun(command.GetRunUid(), func(run *run) bool {
+	return update.modifyFence(command.GetRunUid(), func(run *run) bool {
 		return run.pending.getGeneration() == command.GetPreviousGeneration() &&
 			run.pending.savedSteps >= command.GetMinSavedSteps() && (!isReopening || run.mayReopen(generation))
 	}, func(run *run) error {
@@ -141,7 +141,7 @@ func (update *update) openRun(command *pb.OpenRun) error {
 		}
 		run.pending.openTerm = update.term
 		if lastStep := world.Step(command.GetLastStep()); lastStep > run.lastStep {
-			update.extendRun(run, lastStep)
+			return update.extendRun(run, lastStep)
 		}
 		return nil
 	})

@@ -27,8 +27,8 @@ type run struct {
 	rewindGeneration uint64
 	rewoundSteps     int64
 	discardedSteps   *pb.StepRange
-	// lifetime ends, with ErrRunNotFound, ErrRewound or ErrExtended as its cause, before any record
-	// is deleted. A read is valid only if lifetime has not ended after it.
+	// lifetime ends, with ErrRunNotFound, ErrRewound, ErrExtended or damage as its cause, before any
+	// record is deleted. A read is valid only if lifetime has not ended after it.
 	lifetime   context.Context
 	invalidate context.CancelCauseFunc
 	// clocksLoad initializes pending.table and published.clocks.

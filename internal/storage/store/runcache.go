@@ -163,6 +163,21 @@ func (store *Store) loadClocks(run *run) error {
 	return cmp.Or(err, store.getStopCause(), context.Cause(run.lifetime))
 }
 
+// replaceWithoutClocks returns a run that a batch can modify although its clocks are not loaded, since no reader can
+// load them before it is published.
+func (store *Store) replaceWithoutClocks(replaced *run, cause error) *run {
+	replaced.invalidate(cause)
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	stored, progress := replaced.buildStoredRun(), replaced.published.progress
+	stored.Progress = progress
+	run := newRun(store.config, stored, replaced.pending.lineage)
+	table := &run.pending.table
+	table.lowest, table.highest = world.Step(progress.GetMinStep()), world.Step(progress.GetMaxStep())
+	table.birthCount, table.removalCount = progress.GetBirthCount(), progress.GetRemovalCount()
+	return run
+}
+
 // readVerifiedClocks fails if a key is missing or discarded, since Apply would accept other records than its peers.
 func (store *Store) readVerifiedClocks(run *run) (clockTable, error) {
 	progress := run.published.progress
@@ -177,7 +192,7 @@ func (store *Store) readVerifiedClocks(run *run) (clockTable, error) {
 
 // readClocks reads the keys of the steps above the lowest clock, and none of their values.
 func (run *run) readClocks(database *pebble.DB) (clockTable, error) {
-	// No batch has modified the run, since that would have loaded its clocks.
+	// No batch modifies the run meanwhile, since that would first load its clocks, or replace it.
 	progress := run.published.progress
 	lowest := world.Step(progress.GetMinStep())
 	table := newClockTable(run.layout, lowest)

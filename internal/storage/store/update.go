@@ -68,6 +68,23 @@ func (update *update) modifyRun(uid uint64, precondition func(*run) bool, modify
 	return modify(found.run)
 }
 
+// modifyFence is modifyRun for a change that needs no clocks. Every new term reopens every active run, so a record
+// that keeps one run's clocks from loading must not halt the shard there.
+func (update *update) modifyFence(uid uint64, precondition func(*run) bool, modify func(*run) error) error {
+	found, err := update.findRun(world.RunUID(uid))
+	if err != nil || found.run == nil || !precondition(found.run) {
+		return err
+	}
+	switch err := update.store.loadClocks(found.run); {
+	case isUnreadable(err) && update.store.getStopCause() == nil:
+		found.run = update.store.replaceWithoutClocks(found.run, err)
+	case err != nil:
+		return err
+	}
+	found.isModified = true
+	return modify(found.run)
+}
+
 func (update *update) finishRun(modified *runUpdate) error {
 	run := modified.run
 	modified.stored = run.buildStoredRun()
