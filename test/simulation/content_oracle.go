@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"slices"
 
 	"outstep/internal/pb"
 )
@@ -15,8 +16,15 @@ func (s *Simulation) checkEqualContent() {
 			fail("wrong digest: node %d in shard %d: %w", r.node, r.shard, err)
 		}
 		if leader := s.findLeader(r.shard); leader != nil && leader != r {
-			if !maps.Equal(leader.machine.readSharedKeys(r.machine), r.machine.readSharedKeys(leader.machine)) {
-				fail("different content: nodes %d and %d differ in shard %d", leader.node, r.node, r.shard)
+			expected, actual := leader.machine.readSharedKeys(r.machine), r.machine.readSharedKeys(leader.machine)
+			for _, key := range slices.Sorted(maps.Keys(expected)) {
+				if value, exists := actual[key]; !exists || value != expected[key] {
+					fail("different content: nodes %d and %d differ in key %q of shard %d: %q and %q",
+						leader.node, r.node, key, r.shard, expected[key], value)
+				}
+			}
+			if len(actual) > len(expected) {
+				fail("different content: node %d lacks keys that node %d has in shard %d", leader.node, r.node, r.shard)
 			}
 		}
 	}
