@@ -25,6 +25,11 @@ Rejected, by reasoning and without a prototype:
 - **A checksum that is seeded with the rewind.** It would reject a discarded record at no cost, but every reader of a value would need its run's
   history, and data that was rewound before the upgrade would not have it.
 
+**The total.** My first version had no digest above the buckets. I took the loss of a whole bucket together with its digest for too unlikely,
+since they are in different files. The simulation, which prefers to delete the last key of a prefix, did just that in 2 of its first 800 seeds:
+many buckets have one key, and a fault that drops the ends of tables would hit both. Each run now has the sum of its digests. A repair takes the
+digests that the store lacks from any peer, and then their buckets.
+
 ## Which reads verify
 
 A record with a checksum is correct unless a rewind has deleted its key, and a missing one leaves a gap. So the usual read verifies nothing more.
@@ -59,7 +64,7 @@ The price is that an operator must resolve corruption that dates from before the
 
 ## Limits
 
-- A bucket that loses all its keys and its digest looks empty. They are in different files. For records, a read still finds the gap.
+- Until a scrub has compared the run's total, an inbox read omits the messages of a bucket that has lost its digest too.
 - A replica that applies the log wrongly, as after a bit flip in memory before the hash, has matching digests. The comparison of replicas would
   have found that. The simulation still compares replicas key by key, which guards against a nondeterministic `Apply`.
 - Until the migration has reached them, reads of old data are not verified.

@@ -34,7 +34,7 @@ func (s *Simulation) checkEqualContent() {
 // and messages of the steps that both have finished in the same history of a run.
 func (m *machine) readSharedKeys(other *machine) map[string]string {
 	entries, isAtSameIndex := map[string]string{}, m.GetAppliedIndex() == other.GetAppliedIndex()
-	for request := (&pb.PageRequest{Start: []byte("b"), End: []byte("z")}); !bytes.Equal(request.Start, request.End); {
+	for request := (&pb.PageRequest{Start: []byte("b"), End: []byte{0xff}}); !bytes.Equal(request.Start, request.End); {
 		page := must(m.ReadPage(request))
 		for index, key := range page.Keys {
 			// The keys with h queue the local reclamation of space.

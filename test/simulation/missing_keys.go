@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -38,10 +39,15 @@ func (r *replica) mayLackKey() bool { return hasFile(r.fs, r.machine.directory+m
 // deleteKey removes a record, summary, message or digest that every replica has applied. Half are of the last steps.
 func (s *Simulation) deleteKey(r *replica) bool {
 	var keys [][]byte
-	prefix := drawElement(s, []byte("rrrrsuuvwx"))
-	for request := (&pb.PageRequest{Start: []byte{prefix}, End: []byte{prefix + 1}}); request.Start[0] == prefix; {
+	prefix := drawElement(s, []string{"r", "r", "r", "r", "s", "u", "u", "v", "w", "x", "nz"})
+	if (prefix == "u" || prefix == "x") && r.mayLackKey() {
+		return false // A read does not notice that a message is lost together with its digest (journal/digests.md).
+	}
+	for request := (&pb.PageRequest{Start: []byte(prefix), End: []byte(prefix + "\xff\xff")}); ; {
 		page := must(r.machine.ReadPage(request))
-		keys, request.Start = append(keys, page.Keys...), page.End
+		if keys, request.Start = append(keys, page.Keys...), page.End; bytes.Equal(page.End, request.End) {
+			break
+		}
 	}
 	if len(keys) == 0 || r.machine.isHalted {
 		return false

@@ -15,7 +15,7 @@ var plantedCoreBugs = []plantedBug{
 	},
 	{
 		"missing keys: unverified clocks", "storage/store/runcache.go",
-		"+1, progress)); err != nil {", "+1, progress)); err != nil && false {", "wrong progress",
+		"store.readVerifiedClocks(run)\n", "run.readClocks(store.database)\n", "wrong progress",
 	},
 	{
 		"missing keys: repair without the digest", "storage/store/bucketrepair.go",

@@ -76,6 +76,9 @@ func (store *Store) useBucketReader(snapshot *pebble.Iterator, use func(*bucketR
 // visitBuckets passes each bucket that has a key or a digest to visit, until that fails. keys holds whole buckets of
 // one prefix. The argument of visit is reused.
 func (reader *bucketReader) visitBuckets(keys pebble.KeyRange, visit func(*bucketState) error) error {
+	if keys.Start[0] == prefixTotal {
+		return reader.visitTotals(keys, visit)
+	}
 	content, digests, digestKeys := reader.content, reader.digests, makeDigestRange(keys)
 	content.SetBounds(keys.Start, keys.End)
 	digests.SetBounds(digestKeys.Start, digestKeys.End)

@@ -105,6 +105,9 @@ func (s *salvager) repairBucket(name []byte) error {
 	if err := cmp.Or(s.store.commitBuffer(), repair.readOwnKeys()); err != nil || repair.state.getMismatch() == nil {
 		return err
 	}
+	if name[0] == prefixTotal {
+		return repair.repairTotal()
+	}
 	content, err := repair.copyVerifiedKeys()
 	if isUnreadable(err) && repair.state.hasDigest { // The bucket may also keep the store from loading its clocks.
 		repair.batch.Reset()
@@ -155,9 +158,24 @@ func (repair *bucketRepair) readOwnKeys() error {
 	}))
 }
 
-// copyVerifiedKeys returns the digest of each correct key, and writes those that the store lacks to the batch.
-func (repair *bucketRepair) copyVerifiedKeys() (map[string]digest, error) {
+// copyVerifiedKeys returns the digest of each correct key, and writes those that the store lacks to the batch. A peer
+// may have lost the bucket with its digest, so one that confirms the store's digest or its keys comes first.
+func (repair *bucketRepair) copyVerifiedKeys() (content map[string]digest, err error) {
+	self, peers := repair.sources[0], repair.sources[1:]
+	for index := 0; index < len(peers) && len(peers) > 1 && repair.state.hasDigest; index++ {
+		content, err = repair.copyKeysFrom(self, peers[index])
+		sum := sumEntries(content)
+		if err == nil && len(content) > 0 && (sum == repair.state.stored || sum == repair.state.computed) {
+			return content, nil
+		}
+	}
+	return repair.copyKeysFrom(repair.sources...)
+}
+
+func (repair *bucketRepair) copyKeysFrom(sources ...statemachine.PageReader) (map[string]digest, error) {
+	repair.batch.Reset()
 	content, verified := map[string]digest{}, *repair.salvager
+	verified.sources = sources
 	verified.requiresDigests = repair.state.hasDigest
 	return content, verified.visitRange(repair.keys, func(key, value []byte) error {
 		entry := hashStoredEntry(key, value)

@@ -136,7 +136,7 @@ func makeDigestRange(keys pebble.KeyRange) pebble.KeyRange {
 
 // listBucketRanges returns, for each prefix in turn, the whole buckets that have a key or their digest within keys.
 func listBucketRanges(keys pebble.KeyRange) (ranges []pebble.KeyRange) {
-	for prefix := byte(prefixHeader); prefix <= 'z'; prefix++ {
+	for prefix := byte(prefixHeader); prefix <= prefixTotal; prefix++ {
 		if isLocalPrefix(prefix) || isDigestPrefix(prefix) {
 			continue
 		}

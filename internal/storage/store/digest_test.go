@@ -246,6 +246,44 @@ func TestRepair_ComputesALostTableOfDigestsWithoutAPeer(t *testing.T) {
 	require.Equal(t, expected, readAllKeys(t, store))
 }
 
+func TestRepair_RestoresABucketThatIsLostTogetherWithItsDigest(t *testing.T) {
+	store, copied, peer := openWithEveryPrefix(t), openWithEveryPrefix(t), openWithEveryPrefix(t)
+	expected := readAllKeys(t, peer)
+	for _, entry := range listRunEntries(t, peer) {
+		keys := makeBucketRange(getBucketName(entry.key))
+		for _, replica := range []*Store{store, copied} {
+			require.NoError(t, errors.Join(replica.database.DeleteRange(keys.Start, keys.End, pebble.NoSync),
+				replica.database.Delete(makeDigestKey(entry.key), pebble.NoSync)))
+			require.ErrorContains(t, verifyContent(replica), "the whole of the run", "key %x", entry.key)
+		}
+		require.Error(t, store.Repair(t.Context(), listPeers(copied)))
+		require.NoError(t, store.Repair(t.Context(), listPeers(copied, peer)))
+		require.Equal(t, expected, readAllKeys(t, store))
+		requireRepair(t, copied, peer)
+	}
+}
+
+func TestApply_TakesNoClockFromAStepThatIsLostTogetherWithItsDigest(t *testing.T) {
+	store, peer := openWithEveryPrefix(t), openWithEveryPrefix(t)
+	deleteRecords(t, store, testUID, world.AgentStep{Agent: 1, Step: 5})
+	key := bucketID{testUID, 5, recordBucket}.appendDigestKey(nil)
+	require.NoError(t, errors.Join(store.database.Delete(key, pebble.NoSync), store.Close()))
+	store = openStore(t, store.config)
+	require.ErrorIs(t, tryCommands(store, makeFencedSave(testUID, 1, makeRecord(1, 5, 1))), statemachine.ErrHalted)
+	require.NoError(t, store.Repair(t.Context(), listPeers(peer)))
+	require.Equal(t, readAllKeys(t, peer), readAllKeys(t, store))
+}
+
+func TestRepair_CorrectsTheTotalAfterARewindOfALostDigest(t *testing.T) {
+	store, peer := openWithEveryPrefix(t), openWithEveryPrefix(t)
+	require.NoError(t, store.database.Delete(bucketID{testUID, 4, summaryBucket}.appendDigestKey(nil), pebble.NoSync))
+	for _, replica := range []*Store{store, peer} {
+		applyCommands(t, replica, makeRewind(testUID, 1, &pb.Generation{Id: 2, MinStep: 2}))
+	}
+	require.Error(t, verifyContent(store))
+	requireRepair(t, store, peer)
+}
+
 func TestApply_ContinuesFromARepairedDigest(t *testing.T) {
 	store, peer := openWithEveryPrefix(t), openWithEveryPrefix(t)
 	key := bucketID{testUID, 5, recordBucket}.appendDigestKey(nil)
@@ -324,7 +362,8 @@ func TestMigration_IsNotConfirmedOnAReplicaThatLackedAnyKey(t *testing.T) {
 	for _, key := range slices.DeleteFunc(page.GetKeys(), func(key []byte) bool { return isDigestPrefix(key[0]) }) {
 		store := openWithEveryPrefix(t)
 		removeDigests(t, store)
-		require.NoError(t, errors.Join(store.database.Delete(key, pebble.NoSync), store.migratePart(pageBytes)))
+		require.NoError(t, errors.Join(store.database.Delete(key, pebble.NoSync),
+			store.migratePart(pageBytes), store.migratePart(pageBytes)))
 		require.NotEqual(t, sum.GetSum(), computeDigestSum(t, store, 1).GetSum(), "key %q", key)
 		applyCommands(t, store, &pb.Command{Kind: &pb.Command_ConfirmDigests{ConfirmDigests: sum}})
 		require.True(t, store.IsMigrating())

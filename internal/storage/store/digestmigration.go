@@ -103,7 +103,8 @@ func (store *Store) migratePart(maxBytes int64) error {
 		ranges := listContentRanges(getHigherKey(header.GetDigestMigration().GetCursor(), []byte{prefixHeader}))
 		header.DigestMigration = &pb.DigestMigration{Cursor: finalCursor}
 		migrateBucket := func(bucket *bucketState) error {
-			if maxBytes <= 0 {
+			// A total is computed from the digests of earlier batches.
+			if maxBytes <= 0 || bucket.name[0] == prefixTotal && ranges[0].Start[0] != prefixTotal {
 				header.DigestMigration.Cursor = bucket.name
 				return errLimitReached
 			}

@@ -192,7 +192,7 @@ func (reader *bucketReader) verifyPart(start []byte, maxBytes int64) (next []byt
 
 // listContentRanges returns the buckets from start on, which is the start of one, for each prefix in turn.
 func listContentRanges(start []byte) (ranges []pebble.KeyRange) {
-	for prefix := start[0]; prefix <= 'z'; prefix++ {
+	for prefix := start[0]; prefix <= prefixTotal; prefix++ {
 		if keys := makePrefixRange(prefix); !isLocalPrefix(prefix) && !isDigestPrefix(prefix) {
 			ranges = append(ranges, pebble.KeyRange{Start: getHigherKey(start, keys.Start), End: keys.End})
 		}

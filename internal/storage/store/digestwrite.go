@@ -18,11 +18,13 @@ type bucketID struct {
 	kind world.AgentIndex
 }
 
-const lifeBucket, recordBucket, summaryBucket world.AgentIndex = -3, -2, -1
+const totalBucket, lifeBucket, recordBucket, summaryBucket world.AgentIndex = -4, -3, -2, -1
 
 func (bucket bucketID) appendDigestKey(buffer []byte) []byte {
 	mailbox := world.AgentStep{Agent: bucket.kind, Step: getPeriodStart(bucket.step)}
 	switch step := (world.AgentStep{Step: bucket.step}); bucket.kind {
+	case totalBucket:
+		return appendRunKey(append(buffer, prefixDigest), prefixTotal, bucket.uid)
 	case recordBucket:
 		return appendRecordKey(buffer, prefixRecordDigest, bucket.uid, step)[:stepKeyBytes]
 	case lifeBucket:
@@ -93,7 +95,13 @@ func newOpenDigests(highestStep world.Step) openDigests {
 
 // queueDigests adds the digests that the batch changes in run to store.writes.
 func (store *Store) queueDigests(run *run) error {
-	open := &run.pending.digests
+	open, totalChange := &run.pending.digests, digest{}
+	for _, change := range open.changes {
+		totalChange = totalChange.add(change)
+	}
+	if len(open.changes) > 0 {
+		open.changes[makeTotalID(run.uid)] = totalChange
+	}
 	for bucket, change := range open.changes {
 		table := open.byStep[bucket.step]
 		if table == nil {
@@ -101,7 +109,7 @@ func (store *Store) queueDigests(run *run) error {
 			open.byStep[bucket.step] = table
 		}
 		value, isLoaded := table[bucket]
-		if !isLoaded && bucket.step <= open.storedStep {
+		if !isLoaded && (bucket.step <= open.storedStep || bucket.kind == totalBucket) {
 			readStored := func(iterator *pebble.Iterator) (err error) {
 				value, err = readDigest(iterator)
 				return err
@@ -146,7 +154,7 @@ func addKeyDigests(batch *pebble.Batch) error {
 		case kind == pebble.InternalKeyKindRangeDelete:
 			digests := makeDigestRange(pebble.KeyRange{Start: key, End: value})
 			err = batch.DeleteRange(digests.Start, digests.End, nil)
-		case isLocalPrefix(key[0]) || getBucketNameBytes(key[0]) > 0:
+		case isLocalPrefix(key[0]) || isDigestPrefix(key[0]) || getBucketNameBytes(key[0]) > 0:
 		case kind == pebble.InternalKeyKindDelete:
 			err = batch.Delete(makeDigestKey(key), nil)
 		default:

@@ -35,7 +35,7 @@ func (update *update) dropRun(uid world.RunUID) error {
 	run.invalidate(ErrRunNotFound)
 	return errors.Join(err,
 		update.deleteRanges(uid, listKeyRanges(uid)...),
-		update.batch.Delete(appendRunKey(nil, prefixRun, uid), nil),
+		update.batch.Delete(appendRunKey(nil, prefixRun, uid), nil), update.batch.Delete(makeTotalKey(uid), nil),
 		update.batch.Delete(appendRunKey(nil, prefixLineage, uid), nil))
 }
 

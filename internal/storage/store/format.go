@@ -38,6 +38,7 @@ const (
 	prefixSummaryDigest = 'w' // + run UID, step: the digest of the summaries
 	prefixMessageDigest = 'x' // + run UID, first step of the period, recipient, step: the digest of the messages
 	prefixLifeDigest    = 'y' // + run UID, step: the digest of the births and removals
+	prefixTotal         = 'z' // + run UID: occurs only after prefixDigest, with the sum of the four kinds above
 )
 
 const (

@@ -52,8 +52,9 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		if err != nil {
 			return err
 		}
-		return update.deleteRanges(run.uid, append(messageRanges, makeRangeAbove(prefixLife, run.uid, keptStep),
-			makeRangeAbove(prefixRecord, run.uid, keptStep), makeRangeAbove(prefixSummary, run.uid, keptStep))...)
+		ranges := append(messageRanges, makeRangeAbove(prefixLife, run.uid, keptStep),
+			makeRangeAbove(prefixRecord, run.uid, keptStep), makeRangeAbove(prefixSummary, run.uid, keptStep))
+		return errors.Join(update.subtractFromTotal(run, ranges), update.deleteRanges(run.uid, ranges...))
 	})
 }
 

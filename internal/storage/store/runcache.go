@@ -187,7 +187,16 @@ func (store *Store) readVerifiedClocks(run *run) (clockTable, error) {
 	if run.hasBirths {
 		return store.readLives(run)
 	}
-	return run.readClocks(store.database)
+	table, err := run.readClocks(store.database)
+	var stepCount int64
+	for _, clock := range table.clocks {
+		stepCount += int64(max(clock-run.firstStep, 0))
+	}
+	if err == nil && stepCount != progress.GetSavedSteps() { // A bucket is lost together with its digest.
+		err = newContentError(appendRunKey(nil, prefixTotal, run.uid),
+			"run %s has %d saved steps, expected %d", run.uid, stepCount, progress.GetSavedSteps())
+	}
+	return table, err
 }
 
 // readClocks reads the keys of the steps above the lowest clock, and none of their values.

@@ -169,6 +169,8 @@ func (lostSectionError) Unwrap() error { return datadir.ErrCorrupt }
 func describeKey(key []byte) string {
 	key = makeContentKey(key)
 	switch {
+	case len(key) == runKeyBytes && key[0] == prefixTotal:
+		return fmt.Sprint("the whole of the run with UID ", decodeTrailingUID(key))
 	case len(key) < runKeyBytes || getBucketNameBytes(key[0]) == 0 && !isStagedPrefix(key[0]):
 		return "its metadata"
 	case len(key) < stepKeyBytes || isStagedPrefix(key[0]):

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/statemachine"
+	"outstep/internal/world"
+)
+
+// A bucket that loses all its keys together with its digest looks empty. So each run has a total: the sum of the
+// digests of its larger buckets. It is stored and verified as the digest of a bucket with prefixTotal, which has no key.
+
+func makeTotalKey(uid world.RunUID) []byte { return makeDigestKey(appendRunKey(nil, prefixTotal, uid)) }
+
+func makeTotalID(uid world.RunUID) bucketID { return bucketID{uid, allSteps, totalBucket} }
+
+// sumDigestRanges adds the stored digests of ranges, each of which has whole buckets of one prefix.
+func sumDigestRanges(iterator *pebble.Iterator, ranges ...pebble.KeyRange) (sum digest, err error) {
+	for _, keys := range ranges {
+		digests := makeDigestRange(keys)
+		iterator.SetBounds(digests.Start, digests.End)
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			added, err := readDigest(iterator)
+			if err != nil {
+				return sum, err
+			}
+			sum = sum.add(added)
+		}
+		if err := iterator.Error(); err != nil {
+			return sum, err
+		}
+	}
+	return sum, nil
+}
+
+// subtractFromTotal precedes the deletion of ranges, whose digests must be in the database.
+func (update *update) subtractFromTotal(run *run, ranges []pebble.KeyRange) error {
+	return useIterator(update.store.database, pebble.KeyRange{}, func(iterator *pebble.Iterator) error {
+		sum, err := sumDigestRanges(iterator, ranges...)
+		run.pending.digests.changes.addDigest(makeTotalID(run.uid), digest{}.subtract(sum))
+		return err
+	})
+}
+
+// visitTotals is visitBuckets for prefixTotal.
+func (reader *bucketReader) visitTotals(keys pebble.KeyRange, visit func(*bucketState) error) error {
+	runs, digests := reader.content, reader.digests
+	runs.SetBounds(slices.Concat([]byte{prefixRun}, keys.Start[1:]), []byte{prefixRun + 1})
+	for runs.First(); runs.Valid(); runs.Next() {
+		bucket := &bucketState{name: slices.Concat([]byte{prefixTotal}, runs.Key()[1:]), costBytes: keyCostBytes}
+		if bytes.Compare(bucket.name, keys.End) >= 0 || len(bucket.name) != runKeyBytes {
+			break
+		}
+		uid, err := decodeTrailingUID(bucket.name), error(nil)
+		bucket.hasDigest = hasDigest(reader.migration, bucket.name)
+		if digests.SetBounds(makeTotalKey(uid), makeNextKey(makeTotalKey(uid))); digests.First() {
+			bucket.stored, bucket.digestErr = readDigest(digests)
+		}
+		if err = digests.Error(); err == nil {
+			var ranges []pebble.KeyRange
+			for _, prefix := range bucketPrefixes {
+				ranges = append(ranges, makeRunRange(prefix, uid))
+			}
+			bucket.computed, err = sumDigestRanges(digests, ranges...)
+		}
+		bucket.costBytes += int64(min(bucket.computed.keyCount, 1<<20))
+		if err := cmp.Or(err, visit(bucket)); err != nil {
+			return err
+		}
+	}
+	return runs.Error()
+}
+
+// repairTotal restores the digests that the store lacks, and records that their buckets are corrupt. If it lacks none,
+// the total itself may be wrong, which a peer with the same records can confirm.
+func (repair *bucketRepair) repairTotal() error {
+	uid, wrongTotal := decodeTrailingUID(repair.keys.Start), repair.state.getMismatch()
+	restored := map[string]bool{}
+	restoreDigest := func(key, value []byte) error {
+		exists, err := hasKey(repair.database, key)
+		if exists || err != nil {
+			return err
+		}
+		restored[string(key)] = true
+		return repair.batch.Set(key, value, nil)
+	}
+	for _, read := range repair.sources[1:] {
+		single := *repair.salvager
+		single.sources = []statemachine.PageReader{read}
+		for _, prefix := range bucketDigestPrefixes {
+			if err := single.visitRange(makeRunRange(prefix, uid), restoreDigest); err != nil && !isUnreadable(err) {
+				return err
+			}
+		}
+		if len(restored) == 0 && repair.hasEqualTotal(read, uid) {
+			wrongTotal = writeDigest(repair.batch, makeTotalKey(uid), repair.state.computed)
+			break
+		}
+	}
+	defer repair.store.resetDigestCaches()
+	for key := range restored { // The record must be durable first, since the total no longer shows the loss.
+		_ = repair.store.handleError(newContentError([]byte(key), "%s had lost its digest", describeKey([]byte(key))))
+	}
+	return errors.Join(wrongTotal, repair.batch.Commit(pebble.NoSync))
+}
+
+func (repair *bucketRepair) hasEqualTotal(read statemachine.PageReader, uid world.RunUID) bool {
+	key, own := makeTotalKey(uid), new(pb.StoredRun)
+	page, err := read(&pb.PageRequest{
+		Shard: int32(repair.store.config.Shard), Start: key, End: makeNextKey(key), RunUid: uint64(uid),
+	})
+	if err != nil || page.GetRun() == nil || readMessage(repair.database, appendRunKey(nil, prefixRun, uid), own) != nil {
+		return false
+	}
+	isComparable := page.GetAppliedIndex() == repair.store.GetAppliedIndex() ||
+		page.GetRun().GetRewindGeneration() == own.GetRewindGeneration() &&
+			hasEqualRecords(newRun(repair.store.config, own, nil), page)
+	expected := appendValue(nil, key, repair.state.computed.appendTo(nil))
+	return isComparable && slices.EqualFunc(page.GetValues(), [][]byte{expected}, bytes.Equal)
+}
