@@ -62,9 +62,49 @@ I rejected rebuilding a minority: the fourth release could leave two copies of o
 The price is that an operator must resolve corruption that dates from before the upgrade. The pass runs in the background, because a store of
 500 GB would otherwise keep every server down for as long as it takes to read, and could not be repaired on the way.
 
+## Backups
+
+A backup needed no new format. Its scan now verifies what it reads, and the file's own checksums and its cut verify the rest.
+
+## Measurements
+
+All ran on a 32-core machine with a load average of 100 to 400 from other work, so small differences mean nothing.
+
+`BenchmarkApply` with two threads, in µs of CPU time for a record of 150 bytes of output, flushes and compactions included. The commits alternated.
+
+| Case | Fourth release | With digests |
+| --- | --- | --- |
+| One run of 20,000 agents | 2.63, 2.71, 2.78 | 2.64, 2.65, 2.86 |
+| 200 runs of 100 agents | 2.54, 2.70, 2.71, 2.74, 2.81 | 2.59, 2.65, 2.78, 2.91, 2.96 |
+| A message in every tenth record | 2.55, 2.61, 3.09 | 2.96, 3.41, 3.61 |
+| A message in every record | 4.53, 4.89, 5.51 | 7.31, 7.99, 8.48 |
+
+An earlier series of the second case gave 2.44 to 2.46 against 2.81 to 3.32. One file for the digests of all runs changed nothing there.
+**A message to a new recipient costs about 3 µs more**, because its digest is a second key for Pebble. In return, an inbox is read from one replica
+instead of three. Packing the digests of a step's recipients into one value would avoid that, but its bucket would no longer be a range of keys.
+
+A voter that had missed 160 records of 900 KB, in a shard of 0.9 to 1.3 GB, took this many seconds from its start:
+
+| Commit | Until it was ready | Until the cluster was healthy |
+| --- | --- | --- |
+| Third release | 1.77, 2.67, 2.24, 2.26 | The same |
+| Fourth release | 6.29, 6.60, 6.39, 7.47 | The same |
+| With digests | 2.37, 2.22, 2.56, 2.55 | 4.36, 3.93, 4.62, 4.82 |
+
+The verification uses one core. The third release was healthy sooner because it did not verify content at all.
+
+| Lines without tests | Fourth release | With digests |
+| --- | --- | --- |
+| Repair, copies and comparisons | 2,897 | 2,093 |
+| Scrub | 992 | 628 |
+| Digests: writing, verifying, totals and migration | 0 | 1,006 |
+
 ## Limits
 
 - Until a scrub has compared the run's total, an inbox read omits the messages of a bucket that has lost its digest too.
 - A replica that applies the log wrongly, as after a bit flip in memory before the hash, has matching digests. The comparison of replicas would
   have found that. The simulation still compares replicas key by key, which guards against a nondeterministic `Apply`.
 - Until the migration has reached them, reads of old data are not verified.
+- A table that no replica can supply whole is still not refilled in part. The digests would now show what is missing, but replacing its range
+  would also drop the intact keys of overlapping tables, which Pebble cannot read around the damage.
+- The first read of a step that a rewind has discarded before reads all its records, even for a failover that needs only summaries.
