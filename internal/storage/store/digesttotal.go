@@ -14,7 +14,7 @@ import (
 )
 
 // A bucket that loses all its keys together with its digest looks empty. So each run has a total: the sum of the
-// digests of its larger buckets. It is stored and verified as the digest of a bucket with prefixTotal, which has no key.
+// digests of its larger buckets. It is stored and verified as the digest of a keyless bucket with prefixTotal.
 
 func makeTotalKey(uid world.RunUID) []byte { return makeDigestKey(appendRunKey(nil, prefixTotal, uid)) }
 
@@ -115,7 +115,8 @@ func (repair *bucketRepair) hasEqualTotal(read statemachine.PageReader, uid worl
 	page, err := read(&pb.PageRequest{
 		Shard: int32(repair.store.config.Shard), Start: key, End: makeNextKey(key), RunUid: uint64(uid),
 	})
-	if err != nil || page.GetRun() == nil || readMessage(repair.database, appendRunKey(nil, prefixRun, uid), own) != nil {
+	err = cmp.Or(err, readMessage(repair.database, appendRunKey(nil, prefixRun, uid), own))
+	if err != nil || page.GetRun() == nil {
 		return false
 	}
 	isComparable := page.GetAppliedIndex() == repair.store.GetAppliedIndex() ||
