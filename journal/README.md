@@ -63,6 +63,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [step-latency](step-latency.md): the stages between a response and the dependent call, and when a commit may wait.
 - [membership](membership.md): the cluster map, joining, healing, balancing and a lost majority.
 - [cluster-identity](cluster-identity.md): a second cluster on emptied servers, newer directories that are put back, and majorities on both sides of a partition.
+- [init-and-recover](init-and-recover.md): why only commands create a cluster or give up steps, and how a moved log counts toward a majority.
 - [lost-disks](lost-disks.md): detecting an empty, copied or rolled-back disk, and the recovery protocol that raft-membership replaced.
 - [overload](overload.md): measuring the read delay, putting Raft first, and limiting the call rate.
 - [many-worker-tests](many-worker-tests.md): reaching the modes of a large cluster in small tests, and two ways to throttle a server.
