@@ -80,7 +80,7 @@ func TestThePageRendersTrueValues(t *testing.T) {
 		page.evaluateScript(t, `(async (list, run, original) => {
 			window.fetch = (url, options) => !url.includes("/idle/") ? original(url, options) :
 				Response.json({outputs: [{first_step: 100, last_step: 300, idle: true}]});
-			await list.loadEntries(run, 0, 300, 300);
+			await list.loadEntries(run, {id: "a", index: 0, firstStep: 0}, 300, 300);
 			list.renderEntries(run, 300, false);
 			window.listText = document.querySelector("#outputs").textContent;
 		})(new imported.OutputList(), {id: "idle", first_step: 0, max_step: 300}, fetch)`)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -82,4 +83,33 @@ func TestAFollowerLetsAnInterruptedLocalRunExit(t *testing.T) {
 	owner.requireExit(1)
 	records := follower.requireExit(1, "no process is executing it")
 	require.Equal(t, runOutstep(t, "export", "town", "--data-dir", directory), records)
+}
+
+func TestStreamsFollowBirthsAndEndWithARemovedAgent(t *testing.T) {
+	t.Parallel()
+	release := make(chan struct{})
+	model := startModel(t, func(call *call) {
+		if call.Step == 6 {
+			call.waitForRelease(release)
+		}
+		call.sendResponse(http.StatusOK, cmp.Or(map[string]string{
+			"a00 2": `{"spawn":[{}]}`, "a00 4": `{"remove":true}`,
+		}[fmt.Sprint(call.Agent.ID, " ", call.Step)], "{}"))
+	})
+	cluster := getSharedCluster(t, 3)
+	run := cluster.submitRun(t, model.writeScenario(t, 8, buildAgentLines(2)...), "--set", "max_agents=5")
+	follower := run.startCommand("export", "--follow")
+	require.Equal(t, "{\"step\":3,\"removed\":null}\n{\"step\":4,\"removed\":true}\n",
+		run.runCommand("export", "--follow", "--agent", "a00", "--steps", "3:", "--fields", "step,removed"))
+	for _, step := range []string{"5", "7"} {
+		status, _ := cluster.fetchPath(t, "/v1/runs/"+run.id+"/stream?agent=a00&first_step="+step)
+		require.Equal(t, http.StatusNoContent, status)
+	}
+	childID := parseJSONLines[struct{ ID string }](t, run.fetchBody("/snapshots/2?wait=1m"))[0].ID
+	childFollower := run.startCommand("export", "--follow", "--agent", childID)
+	close(release)
+	run.runCommand("wait")
+	require.Equal(t, run.runCommand("export"), follower.requireExit(0))
+	require.Equal(t, run.runCommand("export", "--agent", childID), childFollower.requireExit(0))
+	require.Equal(t, 7, strings.Count(childFollower.stdout.String(), childID))
 }

@@ -21,7 +21,9 @@ const (
 	maxCacheBytes = 128 << 20
 	// One scan ends at a page's end after maxScanBytes, or at a step's end after minScanBytes or maxScanStepCount.
 	minScanBytes, maxScanBytes = 1 << 20, 4 << 20
-	maxScanStepCount           = 256
+	// A run with births sorts a whole step for each scan, so it takes more of the step at once.
+	maxSortedScanBytes = 32 << 20
+	maxScanStepCount   = 256
 	// maxReadCount bounds the concurrent reads of each of two kinds, and so their memory.
 	maxReadCount = 4
 	// maxLiveLag is the distance from the complete step up to which a read does not queue behind replays.
@@ -35,9 +37,11 @@ type pageKey struct {
 	feedID  uint64
 	first   world.AgentStep
 	omitted api.Omission
-	// isSingleAgent selects a page with only that record, which need not belong to a complete step.
-	isSingleAgent bool
+	// agent, unless zero, selects a page with only its record, which need not belong to a complete step.
+	agent query.Life
 }
+
+func (key pageKey) isSingleAgent() bool { return key.agent.ID != "" }
 
 // pageRead is one read, which all viewers of its first page await.
 type pageRead struct {
@@ -89,7 +93,7 @@ func (cache *pageCache) readPages(ctx context.Context, latest *progress, key pag
 		permits = cache.liveReads
 	}
 	var pages []*Page
-	if key.isSingleAgent {
+	if key.isSingleAgent() {
 		pages, read.err = cache.readRecord(ctx, latest, key, permits)
 	} else if read.err = permits.Acquire(ctx, 1); read.err == nil {
 		pages, read.err = cache.scanPages(ctx, latest, key)
@@ -119,9 +123,7 @@ func (key pageKey) getSuccessor(page *Page) pageKey {
 	if page.EndsStep {
 		key.first.Step++
 	}
-	if !key.isSingleAgent {
-		key.first.Agent = page.nextAgent
-	}
+	key.first.Agent = page.nextAgent
 	return key
 }
 
@@ -141,7 +143,8 @@ func (cache *pageCache) readRecord(
 	if latest.hasEnded {
 		wait = 0
 	}
-	record, err := cache.cluster.GetRecord(query.WithReserveFunc(ctx, acquirePermit), latest.run, key.first, wait)
+	record, err := cache.cluster.GetRecordOfLife(query.WithReserveFunc(ctx, acquirePermit),
+		latest.run, key.agent, key.first.Step, wait)
 	switch isUnsaved := status.Code(err) == codes.FailedPrecondition; {
 	case isUnsaved && latest.hasEnded:
 		return nil, io.EOF
@@ -150,7 +153,7 @@ func (cache *pageCache) readRecord(
 	case err != nil:
 		return nil, err
 	}
-	page := &Page{Step: record.Step, BeginsStep: true, EndsStep: true}
+	page := &Page{Step: record.Step, BeginsStep: true, EndsStep: true, endsAgent: record.IsRemoved}
 	page.addRecord(record.Position, world.AppendRecord(nil, record))
 	return []*Page{page}, nil
 }
@@ -158,6 +161,10 @@ func (cache *pageCache) readRecord(
 // scanPages returns the page of key and some of its successors. A step without agents has one empty page.
 func (cache *pageCache) scanPages(ctx context.Context, latest *progress, key pageKey) (pages []*Page, err error) {
 	page, scannedBytes := &Page{Step: key.first.Step, BeginsStep: key.first.Agent == 0}, 0
+	maxBytes := maxScanBytes
+	if latest.run.GetSpec().HasBirths() {
+		maxBytes = maxSortedScanBytes
+	}
 	endStepsBefore := func(step world.Step) {
 		for page.Step < step {
 			page.EndsStep = true
@@ -172,7 +179,7 @@ func (cache *pageCache) scanPages(ctx context.Context, latest *progress, key pag
 		} else if len(page.records) >= pageBytes {
 			page.nextAgent = record.Agent
 			pages, page = append(pages, page), &Page{Step: page.Step}
-			if scannedBytes >= maxScanBytes {
+			if scannedBytes >= maxBytes {
 				return errScanFull
 			}
 		}

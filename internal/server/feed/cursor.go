@@ -8,14 +8,16 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
+	"outstep/internal/server/query"
 	"outstep/internal/world"
 )
 
 // Selection names the records that a viewer follows.
 type Selection struct {
 	FirstStep world.Step
-	// Agent, unless nil, selects one agent, whose records do not wait for those of the others.
-	Agent   *world.AgentIndex
+	// Agent, unless zero, selects one agent, whose records do not wait for those of the others. It must exist at
+	// FirstStep.
+	Agent   query.Life
 	Omitted api.Omission
 }
 
@@ -25,7 +27,8 @@ type Cursor struct {
 	feed *feed
 	next pageKey
 	// read is the pending read of next, or nil.
-	read *pageRead
+	read          *pageRead
+	hasAgentEnded bool
 }
 
 // OpenCursor returns a cursor that sees every step that was complete before the call. The caller must close it.
@@ -33,9 +36,10 @@ func (hub *Hub) OpenCursor(ctx context.Context, run *pb.Run, selection Selection
 	joined := hub.joinFeed(run)
 	cursor := &Cursor{hub: hub, feed: joined, next: pageKey{
 		feedID: joined.id, first: world.AgentStep{Step: selection.FirstStep}, omitted: selection.Omitted,
+		agent: selection.Agent,
 	}}
-	if selection.Agent != nil {
-		cursor.next.first.Agent, cursor.next.omitted, cursor.next.isSingleAgent = *selection.Agent, api.Omission{}, true
+	if cursor.next.isSingleAgent() {
+		cursor.next.omitted = api.Omission{} // A point read returns the whole record.
 	}
 	if _, err := joined.waitForNewPoll(ctx); err != nil {
 		cursor.Close()
@@ -54,7 +58,7 @@ func (cursor *Cursor) IsEnding() bool {
 }
 
 // ReadPage returns the next page, or nil if that is not at hand within timeout. It returns io.EOF after the last
-// page of a completed or canceled run.
+// page of a completed or canceled run, or of a removed agent.
 func (cursor *Cursor) ReadPage(ctx context.Context, timeout time.Duration) (*Page, error) {
 	var expiry <-chan time.Time
 	for feed := cursor.feed; feed.ctx.Err() == nil; {
@@ -63,12 +67,14 @@ func (cursor *Cursor) ReadPage(ctx context.Context, timeout time.Duration) (*Pag
 		}
 		latest := feed.latest.Load()
 		lastStep := latest.completeStep
-		if cursor.next.isSingleAgent {
+		if cursor.next.isSingleAgent() {
 			lastStep = world.Step(latest.run.GetSpec().GetSteps())
 		}
 		var change <-chan struct{} = latest.superseded
 		var page *Page
 		switch {
+		case cursor.hasAgentEnded:
+			return nil, io.EOF
 		case cursor.read != nil:
 		case cursor.next.first.Step <= lastStep:
 			page, cursor.read = cursor.hub.pages.findPage(feed, latest, cursor.next)
@@ -76,7 +82,7 @@ func (cursor *Cursor) ReadPage(ctx context.Context, timeout time.Duration) (*Pag
 			return nil, io.EOF
 		}
 		if page != nil {
-			cursor.next = cursor.next.getSuccessor(page)
+			cursor.advancePast(page)
 			return page, nil
 		}
 		if cursor.read != nil {
@@ -99,6 +105,10 @@ func (cursor *Cursor) ReadPage(ctx context.Context, timeout time.Duration) (*Pag
 	return nil, context.Cause(cursor.feed.ctx)
 }
 
+func (cursor *Cursor) advancePast(page *Page) {
+	cursor.next, cursor.hasAgentEnded = cursor.next.getSuccessor(page), page.endsAgent
+}
+
 // finishRead takes the outcome of a read that is done, if the cursor has one.
 func (cursor *Cursor) finishRead() (*Page, error) {
 	read := cursor.read
@@ -111,7 +121,7 @@ func (cursor *Cursor) finishRead() (*Page, error) {
 	case errors.Is(read.err, io.EOF) && !cursor.feed.latest.Load().hasEnded: // The run has been extended.
 		return nil, nil
 	case read.page != nil:
-		cursor.next = cursor.next.getSuccessor(read.page)
+		cursor.advancePast(read.page)
 	}
 	return read.page, read.err
 }

@@ -16,6 +16,8 @@ type Page struct {
 
 	// nextAgent is the agent with which the step continues, unless EndsStep is set.
 	nextAgent world.AgentIndex
+	// endsAgent marks the last page of a single agent that is removed.
+	endsAgent bool
 	records   []byte
 	// entries lets a viewer skip the records outside its box without decoding them.
 	entries []pageEntry

@@ -102,11 +102,7 @@ func (handler *handler) resolveAgent(
 		return query.Life{}, newError(api.CodeInvalidArgument, "by must be id or index, got %.50q", by)
 	}
 	if by == "id" {
-		life, err := handler.Cluster.FindLife(request.Context(), run, id, lastStep, wait)
-		if status.Code(err) == codes.FailedPrecondition {
-			err = newError(api.CodeNotSavedYet, "the first step of agent %q is not saved yet", id)
-		}
-		return life, err
+		return handler.findLife(request.Context(), run, id, lastStep, wait)
 	}
 	if err := refuseBirths(run, "fixed indexes, so use by=id"); err != nil {
 		return query.Life{}, err
@@ -120,6 +116,16 @@ func (handler *handler) resolveAgent(
 		return query.Life{}, newError(api.CodeNotFound, "the run has no agent with index %.50q", id)
 	}
 	return query.Life{ID: ids[index], Agent: world.AgentIndex(index)}, nil
+}
+
+func (handler *handler) findLife(
+	ctx context.Context, run *pb.Run, id string, lastStep world.Step, wait time.Duration,
+) (query.Life, error) {
+	life, err := handler.Cluster.FindLife(ctx, run, id, lastStep, wait)
+	if status.Code(err) == codes.FailedPrecondition {
+		err = newError(api.CodeNotSavedYet, "the first step of agent %q is not saved yet", id)
+	}
+	return life, err
 }
 
 func (handler *handler) serveAgentIDs(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {

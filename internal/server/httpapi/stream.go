@@ -11,6 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/projection"
@@ -69,15 +72,12 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		return feed.ErrRewound
 	}
 	selection := feed.Selection{FirstStep: firstStep, Omitted: projection.FindUnusedParts(fields)}
+	var isPastAgent bool
 	if parameters.Has("agent") {
-		if err := refuseBirths(run, "stream of one agent"); err != nil {
+		var err error
+		if isPastAgent, err = handler.selectAgent(ctx, run, parameters.Get("agent"), &selection); err != nil {
 			return err
 		}
-		agent, err := handler.Cluster.FindAgent(ctx, getUID(run), parameters.Get("agent"))
-		if err != nil {
-			return err
-		}
-		selection.Agent = &agent
 	}
 	ids, err := handler.Cluster.GetAgentIDs(ctx, getUID(run))
 	if err != nil {
@@ -90,6 +90,10 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 			return err
 		}
 		defer cursor.Close()
+		if isPastAgent { // The cursor has shown that the run still exists.
+			writer.WriteHeader(http.StatusNoContent)
+			return nil
+		}
 		stream := &eventStream{
 			cursor: cursor, fields: fields, box: box, ids: ids, commentInterval: commentInterval,
 			response: newBudgetedResponse(writer, request, handler.largePages),
@@ -99,6 +103,29 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		}
 		return stream.serveEvents(ctx)
 	})
+}
+
+// selectAgent restricts selection to the agent's life, and reports whether that may have ended before it.
+func (handler *handler) selectAgent(
+	ctx context.Context, run *pb.Run, id string, selection *feed.Selection,
+) (isPastAgent bool, err error) {
+	selection.Agent, err = handler.findLife(ctx, run, id, world.MaxStep, 0)
+	selection.FirstStep = max(selection.FirstStep, selection.Agent.FirstStep)
+	if err != nil || !run.GetSpec().HasBirths() || selection.FirstStep == selection.Agent.FirstStep {
+		return false, err
+	}
+	previousStep := min(selection.FirstStep-1, world.Step(run.GetSpec().GetSteps()))
+	previous, err := handler.Cluster.GetRecordOfLife(ctx, run, selection.Agent, previousStep, 0)
+	switch status.Code(err) {
+	case codes.OK:
+		return previous.IsRemoved, nil
+	case codes.NotFound:
+		return true, nil
+	case codes.FailedPrecondition:
+		return false, nil
+	default:
+		return false, err
+	}
 }
 
 // eventStream is the response to one viewer.

@@ -79,9 +79,15 @@ export function formatRunPath(run, suffix, parameters = {}) {
   return `runs/${encodeURIComponent(run.id)}/${suffix}?${new URLSearchParams({ ...parameters, uid: run.uid })}`;
 }
 
-/** Names the agent by its index, because browsers remove the ids "." and ".." from a path. */
-export function formatAgentPath(run, agentIndex, suffix, parameters = {}) {
-  return formatRunPath(run, `agents/${agentIndex}/${suffix}`, { ...parameters, by: "index" });
+/** Names the agent by its index if that is fixed, because browsers remove the ids "." and ".." from a path. */
+export function formatAgentPath(run, { id, index }, suffix, parameters = {}) {
+  return hasBirths(run) ? formatRunPath(run, `agents/${encodeURIComponent(id)}/${suffix}`, parameters) :
+    formatRunPath(run, `agents/${index}/${suffix}`, { ...parameters, by: "index" });
+}
+
+/** In such a run, each step has its own agents, and only complete steps have a map. */
+export function hasBirths(run) {
+  return run.max_agents > 0;
 }
 
 /** Returns a function of (key, load) that calls load only if its latest result was for another key. */

@@ -6,14 +6,14 @@ import { decodeEscapes, formatAgentID, formatCount, splitRecord } from "./format
 import { OutputList } from "./outputs.js";
 import { createAgentButton, createStepRow, isActive } from "./panels.js";
 import { view } from "./view.js";
-import { countPendingNeighbors, findNeighbors, loadAgentIDs, loadFrame, loadRules } from "./world.js";
+import { countPendingNeighbors, findNeighbors, getFirstStep, loadAgentIDs, loadFrame, loadRules } from "./world.js";
 
 const neighborPageSize = 200;
 // More neighbors than this get a taller list.
 const maxSparseNeighborCount = 6;
 // Laying out a value of 1 MiB at every step would freeze the page.
 const maxValueLength = 20_000;
-const valueKeys = ["output", "public", "private", "room", "follows", "counters", "inbox", "send"];
+const valueKeys = ["error", "output", "public", "private", "room", "follows", "counters", "inbox", "send", "parent"];
 
 export class Inspector {
   #onHighlight;
@@ -36,7 +36,7 @@ export class Inspector {
       this.#details = view.agentID !== null && this.#frame ? await this.#loadDetails(view.agentID) : null;
     } catch (error) {
       // A saved step stays true, so it remains on the page.
-      this.#details = this.#details?.id === view.agentID ? { ...this.#details, chain: null } : null;
+      this.#details = this.#details?.id === view.agentID && error.code !== "absent" ? { ...this.#details, chain: null } : null;
       message = `${error.message}.`;
     }
     updateChildren("agent-error", message);
@@ -82,34 +82,36 @@ export class Inspector {
 
   async #loadDetails(id) {
     const [run, frame] = [this.#run, this.#frame];
-    const [ids, rules] = await Promise.all([loadAgentIDs(run), loadRules(run)]);
+    const [ids, rules] = await Promise.all([loadAgentIDs(run, frame), loadRules(run)]);
     const index = ids.indexOf(id);
     if (index < 0) {
-      throw new Error(`No agent has the id ${JSON.stringify(id)}`);
+      const message = `No agent has the id ${JSON.stringify(id)}${frame.ids ? ` at step ${formatCount(frame.lowestClock)}` : ""}`;
+      throw Object.assign(new Error(message), { code: "absent" });
     }
+    const agent = { id, index, firstStep: Math.min(getFirstStep(run, id), Math.max(run.first_step, frame.clocks[index])) };
     const isLatest = frame.step === null;
     const [step, isSaved] = [frame.step ?? frame.clocks[index], frame.clocks[index] >= 0];
-    const recordPath = formatAgentPath(run, index, `steps/${step}`);
+    const recordPath = formatAgentPath(run, agent, `steps/${step}`);
     const recordRequest = isSaved && this.#recordCache(recordPath, async () => ({
       ...splitRecord(await fetchText(recordPath)),
-      inbox: rules.lookahead > 0 && step > run.first_step && await loadInbox(run, index, step),
+      inbox: rules.lookahead > 0 && step > agent.firstStep && await loadInbox(run, agent, step),
     }));
     const requests = [
       recordRequest,
       isSaved && this.#loadNeighborhood(run, frame, index, rules, recordRequest),
       // The rest is still worth showing while no coordinator answers.
-      isLatest && isActive(run) && run.activity && fetchJSON(formatAgentPath(run, index, "blockers")).catch(() => null),
-      this.#outputs.loadEntries(run, index, isSaved ? step : run.min_step, isLatest && isActive(run) ? step : run.max_step),
+      isLatest && isActive(run) && run.activity && fetchJSON(formatAgentPath(run, agent, "blockers")).catch(() => null),
+      this.#outputs.loadEntries(run, agent, isSaved ? step : run.min_step, isLatest && isActive(run) ? step : run.max_step),
     ];
     await Promise.allSettled(requests); // None may overlap those of the next call.
     const [record, neighborhood, explanation] = await Promise.all(requests);
-    return { id, ids, index, rules, step, isLatest, record, neighbors: [], ...neighborhood, chain: explanation?.chain };
+    return { ...agent, ids, rules, step, isLatest, record, neighbors: [], ...neighborhood, chain: explanation?.chain };
   }
 
   /** A frame that mixes steps cannot tell who met whom, so this reads the positions at the agent's own step. */
   async #loadNeighborhood(run, frame, index, rules, recordRequest) {
     const followedIDs = new Set(JSON.parse((await recordRequest).follows ?? "[]"));
-    const followed = new Set(followedIDs.size > 0 ? (await loadAgentIDs(run)).flatMap((id, other) => followedIDs.has(id) ? other : []) : []);
+    const followed = new Set(followedIDs.size > 0 ? (await loadAgentIDs(run, frame)).flatMap((id, other) => followedIDs.has(id) ? other : []) : []);
     const step = frame.clocks[index];
     const pendingCount = countPendingNeighbors(frame, index, rules, followed);
     return this.#neighborCache([index, step, frame.step, pendingCount].join(), async () => {
@@ -136,11 +138,11 @@ export class Inspector {
       }
     }
     const chain = this.#isCurrent ? this.#details.chain : null;
-    this.#onHighlight({ index, step, rules, neighbors, blockerIndex: chain?.[1] ? ids.indexOf(chain[1].agent_id) : -1 });
+    this.#onHighlight({ id, ids, index, step, rules, neighbors, blockerIndex: chain?.[1] ? ids.indexOf(chain[1].agent_id) : -1 });
     updateChildren("agent-id", formatAgentID(id));
     updateChildren("agent-step",
       record ? `step ${formatCount(step)} at (${record.x}, ${record.y})` : `has not reached step ${formatCount(step)}`,
-      this.#outputs.findEntry(step)?.idle && " · idle");
+      this.#outputs.findEntry(step)?.idle && " · idle", record?.error && " · skipped", record?.removed && " · removed");
     this.#outputs.renderEntries(this.#run, step, isLatest);
     // The list shrinks only for another agent, so that what is below it does not move at every step.
     const { classList } = getElement("neighbors");
@@ -173,22 +175,22 @@ export class Inspector {
 }
 
 /** Returns the due messages of a step, one a line. */
-async function loadInbox(run, index, step) {
-  const { messages } = await fetchJSON(formatAgentPath(run, index, `inbox/${step}`));
+async function loadInbox(run, agent, step) {
+  const { messages } = await fetchJSON(formatAgentPath(run, agent, `inbox/${step}`));
   return messages.map((message) => `${JSON.stringify(message.from)} at step ${message.step}: ${message.body_json}`).join("\n");
 }
 
 /** The neighbors are those on the map, and a call for a step receives the states of the step before. */
-function renderNeighbors({ ids, rules, step, record, neighbors, isComplete }, run, listedCount) {
+function renderNeighbors({ ids, rules, step, firstStep, record, neighbors, isComplete }, run, listedCount) {
   const omittedCount = neighbors.length - listedCount;
   updateChildren("neighbors-heading", `Neighbors after step ${formatCount(step)}`);
-  updateChildren("neighbor-note", step < run.steps && `Input of step ${formatCount(step + 1)}. `,
-    step > run.first_step && createElement("button", { className: "link", name: "step", value: step - 1 },
+  updateChildren("neighbor-note", step < run.steps && !record?.removed && `Input of step ${formatCount(step + 1)}. `,
+    step > firstStep && createElement("button", { className: "link", name: "step", value: step - 1 },
       `Show the input of step ${formatCount(step)}`));
   updateChildren("neighbor-count", `${formatCount(neighbors.length)}${isComplete ? "" : " so far"}, within ${formatCount(rules.radius)}`,
     Boolean(record?.follows) && " or followed");
   updateChildren("neighbors",
-    ...neighbors.slice(0, listedCount).map(({ index }) => createAgentButton(ids[index], index)),
+    ...neighbors.slice(0, listedCount).map(({ index }) => createAgentButton(ids[index], ids[index])),
     omittedCount > 0 && createElement("button", { className: "link", name: "neighbors" }, `and ${formatCount(omittedCount)} more`),
     neighbors.length === 0 && createText("muted", "None."));
 }

@@ -16,11 +16,13 @@ import { addViewListener, saveViewInURL, updateView, view } from "./view.js";
 import { loadAgentIDs } from "./world.js";
 
 const throughput = new ThroughputChart();
-const map = new WorldMap((index) => loadAgentIDs(status.value).then(
+const map = new WorldMap((index, frame) => loadAgentIDs(status.value, frame).then(
   (ids) => updateView({ agentID: ids[index] }),
   (error) => updateChildren("agent-error", `${error.message}.`)));
 const inspector = new Inspector((highlight) => map.highlightAgent(highlight));
+let shownFrame = null;
 const timeline = new Timeline((run, frame) => {
+  shownFrame = frame;
   map.showFrame(run, frame);
   return inspector.showFrame(frame);
 });
@@ -166,7 +168,7 @@ getElement("sign-in").onsubmit = (event) => {
   updateChildren("token-error");
   [status, health].forEach((poller) => poller.refreshValue());
 };
-connectSearch(() => loadAgentIDs(status.value), selectAgent);
+connectSearch(() => loadAgentIDs(status.value, shownFrame), selectAgent);
 addViewListener((previous) => previous.agentID !== view.agentID && inspector.refreshPanel());
 // A URL that differs only in its token loads no page, although it may be that of another cluster.
 addEventListener("hashchange", () => parseTokenFragment() && location.reload());

@@ -27,7 +27,7 @@ export class WorldMap {
   // Whether the camera is that of the URL, which the first highlight then leaves alone.
   #isCameraRestored = false;
 
-  /** onPick receives the index, in id order, of a clicked agent. */
+  /** onPick receives the index, in id order, of a clicked agent, and its frame. */
   constructor(onPick) {
     const canvas = this.#canvas;
     let draggedPixels = 0;
@@ -46,7 +46,7 @@ export class WorldMap {
     canvas.onclick = (event) => {
       const index = this.#findNearestAgent(event.offsetX, event.offsetY, pickRadiusPixels);
       if (index >= 0 && draggedPixels <= dragThresholdPixels) {
-        onPick(index);
+        onPick(index, this.#frame);
       }
     };
     canvas.addEventListener("wheel", (event) => {
@@ -75,7 +75,7 @@ export class WorldMap {
       "Enter": () => {
         const index = this.#findNearestAgent(canvas.clientWidth / 2, canvas.clientHeight / 2, Infinity);
         if (index >= 0) {
-          onPick(index);
+          onPick(index, this.#frame);
         }
       },
     };
@@ -114,19 +114,26 @@ export class WorldMap {
   showFrame(world, frame) {
     this.#world = world;
     this.#frame = frame;
+    this.#highlight = this.#adaptHighlight(this.#highlight);
     this.#drawFrame();
   }
 
-  /** highlight is {index, step, rules, neighbors, blockerIndex}, or null. */
-  highlightAgent(highlight) {
-    const previous = this.#highlight;
+  /** With births, indexes differ between frames. An absent agent gets -1, and is not drawn. */
+  #adaptHighlight(highlight) {
+    const { ids } = this.#frame;
+    return highlight && ids && ids !== highlight.ids ? { ...highlight, ids, index: ids.indexOf(highlight.id), blockerIndex: -1 } : highlight;
+  }
+
+  /** highlight is {id, ids, index, step, rules, neighbors, blockerIndex}, or null. Its indexes refer to ids. */
+  highlightAgent(original) {
+    const [previous, highlight] = [this.#highlight, this.#adaptHighlight(original)];
     this.#highlight = highlight;
     const mayMove = highlight && !this.#isCameraRestored;
     this.#isCameraRestored &&= !highlight;
     if (mayMove && !previous && view.isFollowing) {
       this.#zoomToRadius();
     }
-    if (mayMove && highlight.index !== previous?.index && !this.#isVisible(highlight.index)) {
+    if (mayMove && highlight.id !== previous?.id && !this.#isVisible(highlight.index)) {
       this.#centerAgent(highlight.index);
       this.#saveCamera();
     }

@@ -8,7 +8,7 @@ const pageStepCount = 200;
 const maxEntryCount = 2000;
 
 export class OutputList {
-  #agentIndex = -1;
+  #agent = null;
   // Covers consecutive steps, in ascending order. Saved steps never change, so only new ones are fetched.
   #entries = [];
   // The inclusive range that #entries should cover, as far as it is saved.
@@ -30,19 +30,19 @@ export class OutputList {
     return this.#entries.find((entry) => entry.first_step <= step && step <= entry.last_step);
   }
 
-  /** Loads the steps around step. The agent's clock is at most maxClock. */
-  async loadEntries(run, agentIndex, step, maxClock) {
-    if (agentIndex !== this.#agentIndex || step < this.#firstStep - pageStepCount || step > this.#lastStep + pageStepCount) {
-      [this.#agentIndex, this.#entries, this.#shownStep] = [agentIndex, [], null];
+  /** Loads the steps around step. agent is {id, index, firstStep}, and its clock is at most maxClock. */
+  async loadEntries(run, agent, step, maxClock) {
+    if (agent.id !== this.#agent?.id || step < this.#firstStep - pageStepCount || step > this.#lastStep + pageStepCount) {
+      [this.#agent, this.#entries, this.#shownStep] = [agent, [], null];
       [this.#firstStep, this.#lastStep] = [step - pageStepCount, step + pageStepCount];
     }
-    this.#firstStep = Math.max(run.first_step, step < this.#firstStep ? step - pageStepCount : this.#firstStep);
+    this.#firstStep = Math.max(agent.firstStep, step < this.#firstStep ? step - pageStepCount : this.#firstStep);
     if (step > this.#lastStep) {
       this.#entries = this.#entries.slice(-maxEntryCount);
       [this.#firstStep, this.#lastStep] = [this.#entries[0]?.first_step ?? step, step + pageStepCount];
     }
     const fetchRange = async (firstStep, lastStep) => firstStep > lastStep ? [] :
-      (await fetchJSON(formatAgentPath(run, agentIndex, "outputs", { first_step: firstStep, last_step: lastStep }))).outputs;
+      (await fetchJSON(formatAgentPath(run, agent, "outputs", { first_step: firstStep, last_step: lastStep }))).outputs;
     const loadedFirstStep = this.#entries[0]?.first_step ?? this.#firstStep;
     const loadedLastStep = this.#entries.at(-1)?.last_step ?? this.#firstStep - 1;
     const maxStepCount = 4 * pageStepCount;
@@ -56,21 +56,21 @@ export class OutputList {
   /** Marks step. Unless isLatest, the list also scrolls to it when it changes. */
   renderEntries(run, step, isLatest) {
     const hasLater = this.#entries.at(-1)?.last_step === this.#lastStep && this.#lastStep < run.max_step;
-    const key = [this.#agentIndex, this.#entries[0]?.first_step, this.#entries.at(-1)?.last_step, step, hasLater].join();
+    const key = [this.#agent.id, this.#entries[0]?.first_step, this.#entries.at(-1)?.last_step, step, hasLater].join();
     if (key === this.#renderedKey) {
       return;
     }
     const createPageButton = (value) => createElement("button", { className: "link", name: "outputs", value }, `Show ${value} steps`);
     // An idle period at either end of the loaded range may continue beyond it.
     const isPartial = (entry) =>
-      entry === this.#entries[0] && entry.first_step > run.first_step || entry === this.#entries.at(-1) && hasLater;
+      entry === this.#entries[0] && entry.first_step > this.#agent.firstStep || entry === this.#entries.at(-1) && hasLater;
     const list = getElement("outputs");
     const topRow = list.querySelector(".output");
     const previousOffset = topRow?.offsetTop - list.scrollTop;
     updateChildren("outputs",
       createElement("div", {}, hasLater && createPageButton("later")),
-      ...this.#entries.map((entry) => createEntryRow(entry, step, run.first_step, isPartial(entry))).reverse(),
-      createElement("div", {}, this.#firstStep > run.first_step && createPageButton("earlier")));
+      ...this.#entries.map((entry) => createEntryRow(entry, step, this.#agent.firstStep, isPartial(entry))).reverse(),
+      createElement("div", {}, this.#firstStep > this.#agent.firstStep && createPageButton("earlier")));
     if (this.#shownStep === null || !isLatest && step !== this.#shownStep) {
       revealCurrentRow(list);
     } else if (!isLatest && topRow?.isConnected) {

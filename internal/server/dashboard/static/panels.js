@@ -1,5 +1,6 @@
 // The header, notices and figures of a run.
 
+import { hasBirths } from "./api.js";
 import { createElement, createText, getElement, updateChildren } from "./dom.js";
 import { escapeControlCharacters, formatAgentID, formatAmount, formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
 
@@ -57,15 +58,18 @@ export function renderRunList(runs, selectedID) {
 /** Unless isCurrent, run is an old status, of which only the saved facts are shown. */
 export function renderRun(run, condition, isCurrent, throughput) {
   const activity = isCurrent && isActive(run) ? run.activity : null;
-  const totalSteps = run.agent_count * (run.steps - run.first_step);
-  const fraction = totalSteps === 0 ? 1 : run.saved_steps / totalSteps;
+  // With births, the number of steps to come is unknown, so the lowest clock is the measure.
+  const [doneSteps, totalSteps] = hasBirths(run) ? [run.min_step - run.first_step, run.steps - run.first_step] :
+    [run.saved_steps, run.agent_count * (run.steps - run.first_step)];
+  const fraction = totalSteps === 0 || hasBirths(run) && run.state === "completed" ? 1 : doneSteps / totalSteps;
   document.title = `${condition === "running" ? formatPercent(fraction) : condition} · ${run.id} · outstep`;
   updateChildren("state", createText(`badge ${classesByCondition[condition] ?? "degraded"}`, condition));
   getElement("progress").value = fraction;
   updateChildren("progress-text",
-    `${formatCount(run.saved_steps)} of ${formatCount(totalSteps)} steps saved (${formatPercent(fraction)})` +
+    `${formatCount(run.saved_steps)}${hasBirths(run) ? "" : ` of ${formatCount(totalSteps)}`} steps saved (${formatPercent(fraction)})` +
     (run.idle_steps > 0 ? `, ${formatPercent(run.idle_steps / run.saved_steps)} of them idle` : "") +
-    (run.reused_steps > 0 ? `, ${formatCount(run.reused_steps)} reused` : "") + describeCachedShare(run.usage));
+    (run.reused_steps > 0 ? `, ${formatCount(run.reused_steps)} reused` : "") +
+    (run.skipped_steps > 0 ? `, ${formatCount(run.skipped_steps)} skipped` : "") + describeCachedShare(run.usage));
   updateChildren("run-error", ...listNotices(run, condition).map((notice) => createElement("p", {}, escapeControlCharacters(notice))));
   renderFigures(run, activity, condition === "running" || condition === "stalled" ? throughput : null);
   const steps = activity?.blocking_steps ?? [];
@@ -105,7 +109,8 @@ function renderFigures(run, activity, throughput) {
   const bottleneck = throughput && activity.bottleneck;
   const remainingSeconds = !isStalled(run) && throughput?.estimateRemainingSeconds(run);
   const figures = [
-    ["Saved steps/s", formatIfFinite(formatAmount, throughput?.getStepsPerSecond()), formatQuantity(run.agent_count, "agent")],
+    ["Saved steps/s", formatIfFinite(formatAmount, throughput?.getStepsPerSecond()),
+      (hasBirths(run) ? `${formatCount(run.living_count)} living of ` : "") + formatQuantity(run.agent_count, "agent")],
     ["Slot use", slotCount ? formatPercent(busyCount / slotCount) : absent,
       slotCount ? `${formatCount(busyCount)} of ${formatCount(slotCount)}, ${formatQuantity(workerCount, "worker")}, all runs` : ""],
     ["Bottleneck", bottleneck || absent,

@@ -1,6 +1,6 @@
 // Chooses between the live map and one step, and loads the chosen positions.
 
-import { coalesceCalls, sleep } from "./api.js";
+import { coalesceCalls, hasBirths, sleep } from "./api.js";
 import { createElement, createText, getElement, updateChildren } from "./dom.js";
 import { formatCount, getLeadColor } from "./format.js";
 import { addViewListener, updateView, view } from "./view.js";
@@ -80,7 +80,7 @@ export class Timeline {
   }
 
   #clampStep(step) {
-    return Math.min(this.#run.steps, Math.max(this.#run.first_step, step));
+    return Math.min(hasBirths(this.#run) ? this.#run.min_step : this.#run.steps, Math.max(this.#run.first_step, step));
   }
 
   #setPlayback(playback) {
@@ -113,8 +113,9 @@ export class Timeline {
       return true;
     }
     const isFinal = step !== null && step <= frameRun.min_step;
-    const isDue = Date.now() - this.#frameTime >= 1000 * run.agent_count / maxPositionsPerSecond && !document.hidden;
-    return !isFinal && (run.state !== frameRun.state || run.saved_steps !== frameRun.saved_steps && isDue);
+    const isDue = Date.now() - this.#frameTime >= 1000 * this.#frame.x.length / maxPositionsPerSecond && !document.hidden;
+    const counter = hasBirths(run) ? "min_step" : "saved_steps";
+    return !isFinal && (run.state !== frameRun.state || run[counter] !== frameRun[counter] && isDue);
   }
 
   async #loadFrame() {

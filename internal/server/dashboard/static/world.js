@@ -1,12 +1,13 @@
 // Reads the ids, rules and positions of a run, and applies its neighbor rule.
 
-import { createLatestCache, fetchJSON, formatRunPath } from "./api.js";
+import { createLatestCache, fetchJSON, fetchText, formatRunPath, hasBirths } from "./api.js";
 
 const idCache = createLatestCache();
 const rulesCache = createLatestCache();
 
-export function loadAgentIDs(run) {
-  return idCache(run.uid, async () => (await fetchJSON(formatRunPath(run, "agents"))).ids);
+/** Returns the ids that the indexes of frame, a result of loadFrame or null, refer to. */
+export async function loadAgentIDs(run, frame) {
+  return hasBirths(run) ? (frame ?? await loadFrame(run, null)).ids : idCache(run.uid, async () => (await fetchJSON(formatRunPath(run, "agents"))).ids);
 }
 
 export function loadRules(run) {
@@ -24,12 +25,26 @@ export function loadRules(run) {
  * agentsByLead[n] lists the other agents that are n steps ahead of the slowest.
  */
 export async function loadFrame(run, step) {
-  const positions = await fetchJSON(formatRunPath(run, "map", step === null ? {} : { step, allow_unsaved: true }));
-  const lowestClock = step ?? positions.clocks.reduce((a, b) => Math.min(a, b));
-  const highestClock = step ?? positions.clocks.reduce((a, b) => Math.max(a, b));
+  const positions = await (hasBirths(run) ? loadSnapshot(run, step ?? run.min_step) :
+    fetchJSON(formatRunPath(run, "map", step === null ? {} : { step, allow_unsaved: true })));
+  const lowestClock = step ?? positions.step ?? positions.clocks.reduce((a, b) => Math.min(a, b));
+  const highestClock = step ?? positions.step ?? positions.clocks.reduce((a, b) => Math.max(a, b));
   const agentsByLead = Array.from({ length: highestClock - lowestClock + 1 }, () => []);
   positions.clocks.forEach((clock, index) => agentsByLead[clock - lowestClock]?.push(index));
   return { ...positions, step, lowestClock, highestClock, agentsByLead };
+}
+
+/** Returns a map of the agents that exist at step, with their ids. */
+async function loadSnapshot(run, step) {
+  const text = await fetchText(formatRunPath(run, `snapshots/${step}`, { fields: "id,x,y,room" }));
+  const records = JSON.parse(`[${text.trimEnd().replaceAll("\n", ",")}]`);
+  const [ids, x, y, rooms] = ["id", "x", "y", "room"].map((key) => records.map((record) => record[key]));
+  return { step, ids, x, y, rooms, clocks: records.map(() => step) };
+}
+
+/** A child's id begins with the step of its first record. */
+export function getFirstStep(run, id) {
+  return Math.max(run.first_step, hasBirths(run) ? Number(id.match(/^(\d+)-[0-9a-f]{20}$/)?.[1] ?? 0) : 0);
 }
 
 /** Returns an upper bound on the slower agents that can still become neighbors of the agent at its step. */

@@ -1,0 +1,30 @@
+# Streams for many viewers
+
+A viewport of 15 KB cost a download of a 6 MB snapshot, each viewer caused its own scan, and a server allowed 32 such transfers. The target was 1,000
+viewers who get each step within 1 s, at no cost to the run.
+
+## Pulling pages instead of pushing events
+
+| Option | Problem |
+| --- | --- |
+| A waiting snapshot for each viewer | 1,000 scans for each step |
+| One reader that pushes each step into the viewers' queues | It needs a second path for viewers that start in the past or fall behind, and a switch between the two that misses nothing. |
+| A cache of whole steps | A step can have gigabytes, and each slow viewer pins another one. |
+| A cache of pages of 64 KiB, from which viewers pull (chosen) | |
+
+A page is keyed by its first record, and every page is cut by the same rule, so live viewers and replays use one path and share whatever they can. A viewer
+holds one page. Pages keep the stored encoding with an index of positions, and each viewer encodes only the records in its box. Viewers share a page if their
+fields need the same parts of a record. Reads near the latest step have permits of their own, so replays cannot queue ahead of them.
+
+Cached pages bypass the history check of a read. So they belong to a feed, which fails for good at any rewind, inconsistency, lower clock, changed history id or
+outage, and a new viewer waits for a poll that began after its request. The first design used the feed's latest poll for that, which would have answered 204
+just after an extension.
+
+A cancellation does not fence the records that are on their way to a shard. A feed therefore polls once more before it sends `end`. A request
+in the milliseconds after a cancellation can still end one step early.
+
+## The command
+
+`export --follow` could have polled the status and scanned each new range, which would allow several `--agent`. It reads the stream instead, so that many
+followers share the server's reads. The client drops a server after 5 s of silence, so with `Prefer: processing` a stream sends its comment every second.
+A follower holds no lock on a local directory while it streams, since `outstep run` waits for such readers before it exits.
