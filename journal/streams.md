@@ -20,6 +20,10 @@ Cached pages bypass the history check of a read. So they belong to a feed, which
 outage, and a new viewer waits for a poll that began after its request. The first design used the feed's latest poll for that, which would have answered 204
 just after an extension.
 
+A rollback of all shards needs no rewind, so `rewind_id` alone let a reconnecting follower join two histories. An event's id must be its step, and cannot carry
+more. A client can therefore ask for a `checkpoint` field, with the feed's complete step and its history id, and send it back. It does not cover the steps of a
+single agent that are above the complete step.
+
 A cancellation does not fence the records that are on their way to a shard. A feed therefore polls once more before it sends `end`. A request
 in the milliseconds after a cancellation can still end one step early.
 

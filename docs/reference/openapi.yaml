@@ -301,6 +301,10 @@ paths:
         - *fields
         - *box
         - {name: agent, in: query, description: Send this agent's records as soon as each is saved., schema: {type: string}}
+        - name: checkpoint
+          in: query
+          description: Even if empty, it gives each event the field "checkpoint". Send the latest one, to get 409 if a rollback has replaced complete steps since.
+          schema: {type: string}
         - {name: rewind_id, in: query, description: Answer 409 unless the status has this rewind_id., schema: {type: string}}
         - *uid
       responses:

@@ -27,7 +27,7 @@ type follower struct {
 	output *bufio.Writer
 	// run is the status at the first connection, whose uid and rewind id every later one requires.
 	run      *api.RunStatus
-	nextStep world.Step
+	position client.StreamPosition
 }
 
 func (options *exportOptions) checkFollowing() error {
@@ -72,9 +72,9 @@ func (follower *follower) followConnection(ctx context.Context, flags *connectio
 	var detached *client.Client
 	err := flags.useRun(ctx, reference, func(ctx context.Context, run openRun) error {
 		if follower.run == nil {
-			follower.run, follower.nextStep = run.RunStatus, follower.steps.first
-			if follower.nextStep == lastCompleteStep {
-				follower.nextStep = run.MinStep
+			follower.run, follower.position.NextStep = run.RunStatus, follower.steps.first
+			if follower.position.NextStep == lastCompleteStep {
+				follower.position.NextStep = run.MinStep
 			}
 		}
 		if !run.isTemporary {
@@ -93,14 +93,14 @@ func (follower *follower) followConnection(ctx context.Context, flags *connectio
 }
 
 func (follower *follower) writeSteps(ctx context.Context, cluster *client.Client, lastStep world.Step) error {
-	if max(follower.nextStep, follower.run.FirstStep) > lastStep {
+	if max(follower.position.NextStep, follower.run.FirstStep) > lastStep {
 		return nil
 	}
 	parameters := url.Values{"agent": follower.agentIDs, "box": {follower.boxText}}
 	if len(follower.fieldNames) > 0 {
 		parameters.Set("fields", strings.Join(follower.fieldNames, ","))
 	}
-	err := cluster.FollowSteps(ctx, follower.run, follower.nextStep, parameters,
+	err := cluster.FollowSteps(ctx, follower.run, &follower.position, parameters,
 		func(step world.Step, records []byte) error {
 			if step > lastStep {
 				return errLastStepWritten
@@ -108,7 +108,7 @@ func (follower *follower) writeSteps(ctx context.Context, cluster *client.Client
 			if err := cmp.Or(follower.writeRecords(records), follower.output.Flush()); err != nil {
 				return err
 			}
-			if follower.nextStep = step + 1; step == lastStep {
+			if step == lastStep {
 				return errLastStepWritten
 			}
 			return nil

@@ -63,7 +63,8 @@ func measureViewers(b *testing.B, viewerCount int) {
 		x, y := rand.IntN(worldSize-boxSize), rand.IntN(worldSize-boxSize)
 		parameters := url.Values{"fields": {"id,x,y"}, "box": {fmt.Sprintf("%d,%d,%d,%d", x, y, x+boxSize, y+boxSize)}}
 		viewers.Go(func() {
-			assert.NoError(b, clients[index%len(clients)].FollowSteps(b.Context(), status, 1, parameters,
+			position := &client.StreamPosition{NextStep: 1}
+			assert.NoError(b, clients[index%len(clients)].FollowSteps(b.Context(), status, position, parameters,
 				func(_ world.Step, records []byte) error {
 					arrivalTimes[index] = append(arrivalTimes[index], time.Now())
 					byteCounts[index] += len(records)

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -65,6 +67,43 @@ func TestAFollowerMissesAndRepeatsNothingWhileEachServerIsKilled(t *testing.T) {
 		require.NoError(t, server.Restart())
 	}
 	require.Equal(t, run.waitAndExport(), follower.requireExit(0))
+}
+
+func TestAFollowerFailsIfARollbackReplacesItsSteps(t *testing.T) {
+	t.Parallel()
+	cluster, backup := startCluster(t, localcluster.Config{WorkerCount: 1, SlotCount: 8}), t.TempDir()
+	restartAfter := func(changeDirectory func(path, copyPath string) error) {
+		processes := slices.Concat(cluster.Servers, cluster.Workers)
+		for _, process := range processes {
+			process.Kill()
+		}
+		for _, server := range cluster.Servers {
+			path := filepath.Join(cluster.GetLogDirectory(), "..", server.Name)
+			require.NoError(t, changeDirectory(path, filepath.Join(backup, server.Name)))
+		}
+		for _, process := range processes {
+			require.NoError(t, process.Restart())
+		}
+	}
+	model, gates := startGatedModel(t, 2)
+	run := cluster.submitRun(t, model.writeScenario(t, 30, buildAgentLines(3)...))
+	follower := run.startCommand("export", "--follow")
+	waitForStep := func(step int) {
+		waitUntil(t, "the follower has the step", func() bool {
+			return strings.Contains(follower.stdout.String(), fmt.Sprintf(`"step":%d,`, step))
+		})
+	}
+	waitForStep(10)
+	restartAfter(func(path, copyPath string) error { return os.CopyFS(copyPath, os.DirFS(path)) })
+	close(gates[0])
+	waitForStep(20)
+
+	follower.signalGroup(syscall.SIGSTOP)
+	restartAfter(func(path, copyPath string) error { return cmp.Or(os.RemoveAll(path), os.Rename(copyPath, path)) })
+	close(gates[1])
+	run.runCommand("wait")
+	follower.signalGroup(syscall.SIGCONT)
+	require.NotContains(t, follower.requireExit(1, "lost steps in a rollback"), `"step":21,`)
 }
 
 func TestAFollowerLetsAnInterruptedLocalRunExit(t *testing.T) {

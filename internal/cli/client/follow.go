@@ -14,19 +14,27 @@ import (
 	"outstep/internal/world"
 )
 
-// FollowSteps calls visit once for each step from firstStep on, with a JSON array of its records, until the run is
-// completed or canceled. parameters may have the stream's "fields", "box" and "agent". It fails after a rewind.
+// StreamPosition is where a follower continues, and in which history.
+type StreamPosition struct {
+	NextStep   world.Step
+	checkpoint string
+}
+
+// FollowSteps calls visit once for each step from position on, with a JSON array of its records, until the run is
+// completed or canceled. parameters may have the stream's "fields", "box" and "agent". It advances position after
+// each visit, and fails after a rewind or a rollback.
 func (client *Client) FollowSteps(
-	ctx context.Context, run *api.RunStatus, firstStep world.Step, parameters url.Values,
+	ctx context.Context, run *api.RunStatus, position *StreamPosition, parameters url.Values,
 	visit func(step world.Step, records []byte) error,
 ) error {
 	follow := &request{}
-	continueAt := func(step world.Step) {
-		follow.path = buildRunPath(run.RunReference, "/stream", "rewind_id", run.RewindID, "first_step", step) +
-			"&" + parameters.Encode()
+	setPath := func() {
+		follow.path = buildRunPath(run.RunReference, "/stream", "rewind_id", run.RewindID,
+			"first_step", position.NextStep, "checkpoint", position.checkpoint) + "&" + parameters.Encode()
 	}
-	continueAt(firstStep)
+	setPath()
 	follow.readBody = func(body io.Reader) error {
+		defer setPath()
 		if follow.responseHeader.Get("Content-Type") == "" {
 			return nil // Status 204: the run has ended before that step.
 		}
@@ -46,7 +54,7 @@ func (client *Client) FollowSteps(
 			if err := visit(world.Step(step), event.data); err != nil {
 				return permanentError{err}
 			}
-			continueAt(world.Step(step) + 1)
+			*position = StreamPosition{world.Step(step) + 1, event.checkpoint}
 		}
 	}
 	return client.sendRequest(ctx, follow)
@@ -54,8 +62,8 @@ func (client *Client) FollowSteps(
 
 // serverEvent is a block of a text/event-stream as the server writes it, with at most one line of data.
 type serverEvent struct {
-	name, id string
-	data     []byte
+	name, id, checkpoint string
+	data                 []byte
 }
 
 func readEvent(lines *bufio.Reader) (event serverEvent, err error) {
@@ -72,6 +80,8 @@ func readEvent(lines *bufio.Reader) (event serverEvent, err error) {
 			event.name = string(value)
 		case "id":
 			event.id = string(value)
+		case "checkpoint":
+			event.checkpoint = string(value)
 		case "data":
 			event.data = value
 		}

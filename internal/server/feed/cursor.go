@@ -19,6 +19,8 @@ type Selection struct {
 	// FirstStep.
 	Agent   query.Life
 	Omitted api.Omission
+	// Checkpoint is that of the viewer's earlier cursor, whose history this one must continue.
+	Checkpoint Checkpoint
 }
 
 // Cursor is one viewer's position in a feed. It is not safe for concurrent use.
@@ -41,7 +43,11 @@ func (hub *Hub) OpenCursor(ctx context.Context, run *pb.Run, selection Selection
 	if cursor.next.isSingleAgent() {
 		cursor.next.omitted = api.Omission{} // A point read returns the whole record.
 	}
-	if _, err := joined.waitForNewPoll(ctx); err != nil {
+	latest, err := joined.waitForNewPoll(ctx)
+	if err == nil {
+		err = hub.checkSameHistory(ctx, selection.Checkpoint, latest)
+	}
+	if err != nil {
 		cursor.Close()
 		return nil, err
 	}
@@ -50,6 +56,9 @@ func (hub *Hub) OpenCursor(ctx context.Context, run *pb.Run, selection Selection
 
 // Close releases the feed.
 func (cursor *Cursor) Close() { cursor.hub.leaveFeed(cursor.feed) }
+
+// GetCheckpoint covers every complete step that ReadPage has returned.
+func (cursor *Cursor) GetCheckpoint() Checkpoint { return cursor.feed.latest.Load().Checkpoint }
 
 // IsEnding reports whether the run is completed or canceled, so that ReadPage waits for no call.
 func (cursor *Cursor) IsEnding() bool {

@@ -69,9 +69,7 @@ type feed struct {
 type progress struct {
 	pollNumber int64
 	run        *pb.Run
-	// completeStep is the highest step that all agents have saved, and historyID identifies the steps up to it.
-	completeStep world.Step
-	historyID    string
+	Checkpoint
 	// hasEnded is set if no later step follows, unless the run is extended.
 	hasEnded bool
 	// superseded is closed once the feed has a later result.
@@ -147,38 +145,13 @@ func (hub *Hub) pollProgress(ctx context.Context, previous *progress) (*progress
 	// Records that were on their way to a shard are still saved after a cancellation, so they get one more interval.
 	isJustCanceled := run.GetState() == pb.RunState_RUN_STATE_CANCELED && previous.run.IsActive()
 	current := &progress{
-		run: run, completeStep: run.GetCompleteStep(clocks),
+		run: run, Checkpoint: Checkpoint{completeStep: run.GetCompleteStep(clocks)},
 		hasEnded: !run.IsActive() && !run.HasLostCompletion(clocks) && !isJustCanceled,
 	}
 	if current.historyID, err = hub.getHistoryID(ctx, run, current.completeStep); err != nil {
 		return nil, err
 	}
-	return current, hub.checkSameHistory(ctx, previous, current)
-}
-
-// checkSameHistory detects a rollback of all shards, which leaves them consistent and needs no rewind.
-func (hub *Hub) checkSameHistory(ctx context.Context, previous, current *progress) (err error) {
-	if previous.historyID == "" {
-		return nil
-	}
-	historyID := current.historyID
-	if current.completeStep > previous.completeStep {
-		if historyID, err = hub.getHistoryID(ctx, current.run, previous.completeStep); err != nil {
-			return err
-		}
-	}
-	if current.completeStep < previous.completeStep || !api.IsSameHistory(historyID, previous.historyID) {
-		return query.ErrHistoryIDChanged
-	}
-	return nil
-}
-
-func (hub *Hub) getHistoryID(ctx context.Context, run *pb.Run, lastStep world.Step) (string, error) {
-	id, err := hub.cluster.GetHistoryID(ctx, run, api.Selection{LastStep: lastStep})
-	if err != nil {
-		return "", err
-	}
-	return id.Header, nil
+	return current, hub.checkSameHistory(ctx, previous.Checkpoint, current)
 }
 
 // waitForChange returns when the next poll is due. That poll reports any failure.

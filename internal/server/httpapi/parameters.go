@@ -21,7 +21,7 @@ var parametersByRoute = map[string][]string{
 	"GET /v1/runs/{run}/agents":                {"step"},
 	"GET /v1/runs/{run}/totals":                {"first_step", "last_step"},
 	"GET /v1/runs/{run}/snapshots/{t}":         {"wait", "fields", "box"},
-	"GET /v1/runs/{run}/stream":                {"first_step", "fields", "box", "agent", "rewind_id"},
+	"GET /v1/runs/{run}/stream":                {"first_step", "fields", "box", "agent", "rewind_id", "checkpoint"},
 	"PUT /v1/runs/{run}":                       {"allow_model_change", "new"},
 	"GET /v1/runs/{run}/records":               {"first_step", "last_step", "wait"},
 	"GET /v1/runs/{run}/map":                   {"step", "allow_unsaved"},

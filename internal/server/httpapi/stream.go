@@ -71,10 +71,15 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	if id := parameters.Get("rewind_id"); id != "" && id != formatRewindID(run) {
 		return feed.ErrRewound
 	}
-	selection := feed.Selection{FirstStep: firstStep, Omitted: projection.FindUnusedParts(fields)}
+	checkpoint, err := feed.ParseCheckpoint(parameters.Get("checkpoint"))
+	if err != nil {
+		return newError(api.CodeInvalidArgument, "checkpoint must be empty, or that of an earlier event")
+	}
+	selection := feed.Selection{
+		FirstStep: firstStep, Omitted: projection.FindUnusedParts(fields), Checkpoint: checkpoint,
+	}
 	var isPastAgent bool
 	if parameters.Has("agent") {
-		var err error
 		if isPastAgent, err = handler.selectAgent(ctx, run, parameters.Get("agent"), &selection); err != nil {
 			return err
 		}
@@ -96,7 +101,8 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		}
 		stream := &eventStream{
 			cursor: cursor, fields: fields, box: box, ids: ids, commentInterval: commentInterval,
-			response: newBudgetedResponse(writer, request, handler.largePages),
+			response:         newBudgetedResponse(writer, request, handler.largePages),
+			sendsCheckpoints: parameters.Has("checkpoint"),
 		}
 		if request.Header.Get("Prefer") == "processing" {
 			stream.commentInterval = interimInterval
@@ -130,12 +136,13 @@ func (handler *handler) selectAgent(
 
 // eventStream is the response to one viewer.
 type eventStream struct {
-	cursor          *feed.Cursor
-	fields          []*projection.Field
-	box             projection.Box
-	ids             world.AgentIDs
-	commentInterval time.Duration
-	response        *budgetedResponse
+	cursor           *feed.Cursor
+	fields           []*projection.Field
+	box              projection.Box
+	ids              world.AgentIDs
+	commentInterval  time.Duration
+	sendsCheckpoints bool
+	response         *budgetedResponse
 
 	output io.Writer
 	buffer []byte
@@ -198,6 +205,9 @@ func (stream *eventStream) writePage(page *feed.Page) error {
 	}
 	if page.BeginsStep {
 		stream.buffer = strconv.AppendInt(append(stream.buffer, "id: "...), int64(page.Step), 10)
+		if stream.sendsCheckpoints {
+			stream.buffer = fmt.Appendf(stream.buffer, "\ncheckpoint: %v", stream.cursor.GetCheckpoint())
+		}
 		stream.buffer, stream.isInEvent, stream.hasRecord = append(stream.buffer, "\ndata: ["...), true, false
 	}
 	err := page.VisitRecords(stream.box, &stream.record, func() {

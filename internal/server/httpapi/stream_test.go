@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -161,6 +162,24 @@ func TestAStreamIsAbortedUnlessItsRunEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAViewerCannotContinueInAHistoryThatReplacedItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, node := newReadingHandler(2)
+		first := new(viewer).start(t, handler, "first_step=5&checkpoint=").getEvents()
+		checkpoint := regexp.MustCompile("^id: 5\ncheckpoint: (.*)\ndata: ").FindStringSubmatch(first)[1]
+		node.State.SetClocks(6)
+		continueStream := func() *viewer {
+			return new(viewer).start(t, handler, "checkpoint="+checkpoint, "Last-Event-ID", "5")
+		}
+		require.Contains(t, continueStream().getEvents(), "id: 6\n")
+		for shard := range node.State.Generations {
+			node.State.Generations[shard].Store(9)
+		}
+		time.Sleep(2 * time.Second)
+		require.Contains(t, continueStream().getEvents(), "lost steps in a rollback")
+	})
 }
 
 func TestInvalidStreamRequestsAreRefused(t *testing.T) {
