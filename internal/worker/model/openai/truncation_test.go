@@ -69,7 +69,11 @@ func TestBuildResponse_RefusesACountFarBelowTheWordCount(t *testing.T) {
 func TestBuildResponse_AcceptsAServerThatOmitsCachedTokens(t *testing.T) {
 	const usageFormat = `"prompt_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}`
 	var constantSuffix, constantPrefix ContextWindows
-	for wordCount := 4000; wordCount > 1000; wordCount -= 10 {
+	stride := 1
+	if testing.Short() {
+		stride = 10
+	}
+	for wordCount := 4000; wordCount > 1000; wordCount -= stride {
 		prompt, count := buildWords(wordCount), wordCount*13/10+80
 		require.NoError(t, checkUsage(t, &constantSuffix, prompt, fmt.Sprintf(usageFormat, 1200, count-1200)))
 		require.NoError(t, checkUsage(t, &ContextWindows{}, prompt, fmt.Sprintf(usageFormat, count-1024, 1024)))
