@@ -11,6 +11,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [coordinator-core](coordinator-core.md): one pure coordinator for the server and the simulation.
 - [dispatcher-packages](dispatcher-packages.md): splitting the dispatcher without changing a decision.
 - [last-step](last-step.md): extending a run in place, and pausing every agent at one step.
+- [reloading-one-run](reloading-one-run.md): keeping one run's extension, reload or panic from interrupting the others.
 - [coordinator-cost](coordinator-cost.md): the CPU time of a call with 1,000,000 agents, and work that paused other runs.
 - [sharding](sharding.md): why storage is sharded by id order, and scheduling is divided into tiles on one server.
 - [regions](regions.md): scheduling a large run on several servers.

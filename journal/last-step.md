@@ -16,6 +16,7 @@ record stores its whole idle period, so saved data needs no change. These option
 
 `OpenRun` carries the last step, so there is no separate protocol to interrupt: any later load finishes the extension. The restart is the
 failover path, which already keeps the calls in flight. A completed run has none and needs no restart.
+[Reloading one run](reloading-one-run.md) has since replaced the restart.
 
 Four consequences were easy to miss:
 

@@ -237,9 +237,10 @@ func (x *WorkerMessage) GetUndecidedCallIds() []uint64 {
 }
 
 type HeldResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CallId        uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
-	Responder     *Responder             `protobuf:"bytes,2,opt,name=responder,proto3" json:"responder,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// Absent if the result waits for a recheck because its generation was revoked.
+	Responder     *Responder `protobuf:"bytes,2,opt,name=responder,proto3" json:"responder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +808,8 @@ type CoordinatorMessage struct {
 	CanceledCallIds []uint64 `protobuf:"varint,4,rep,packed,name=canceled_call_ids,json=canceledCallIds,proto3" json:"canceled_call_ids,omitempty"`
 	// Runs that will get no more tasks. Their calls are aborted and their results discarded.
 	EndedRunUids []uint64 `protobuf:"fixed64,5,rep,packed,name=ended_run_uids,json=endedRunUids,proto3" json:"ended_run_uids,omitempty"`
+	// Runs whose calls lose their generation, as at the end of a session. This precedes the barrier that accompanies it.
+	RevokedRunUids []uint64 `protobuf:"fixed64,70,rep,packed,name=revoked_run_uids,json=revokedRunUids,proto3" json:"revoked_run_uids,omitempty"`
 	// 0, or increasing within the session.
 	Barrier uint64 `protobuf:"varint,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// SaveRequest.max_delay_microseconds, until the next message.
@@ -892,6 +895,13 @@ func (x *CoordinatorMessage) GetEndedRunUids() []uint64 {
 	return nil
 }
 
+func (x *CoordinatorMessage) GetRevokedRunUids() []uint64 {
+	if x != nil {
+		return x.RevokedRunUids
+	}
+	return nil
+}
+
 func (x *CoordinatorMessage) GetBarrier() uint64 {
 	if x != nil {
 		return x.Barrier
@@ -970,7 +980,8 @@ type Task struct {
 	// The call repeats the request of a saved step, to test the service.
 	IsReplay bool   `protobuf:"varint,60,opt,name=is_replay,json=isReplay,proto3" json:"is_replay,omitempty"`
 	Input    *Input `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
-	// Constant for a run within a session. The record and value fetches carry it.
+	// The record and value fetches carry it. If it differs from that of the run's previous task in the session, both
+	// sides empty the table of package inputcodec before this input.
 	Generation uint64 `protobuf:"fixed64,9,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The task starts no call: call_id is an announced call, and input is its step's true
 	// input. If the call's request equals it, the call joins this generation. Otherwise
@@ -1192,13 +1203,14 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc3\x04\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xed\x04\n" +
 	"\x12CoordinatorMessage\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\x12&\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x10.outstep.v1.TaskR\x05tasks\x12,\n" +
 	"\x12confirmed_call_ids\x18\x03 \x03(\x04R\x10confirmedCallIds\x12*\n" +
 	"\x11canceled_call_ids\x18\x04 \x03(\x04R\x0fcanceledCallIds\x12$\n" +
-	"\x0eended_run_uids\x18\x05 \x03(\x06R\fendedRunUids\x12\x18\n" +
+	"\x0eended_run_uids\x18\x05 \x03(\x06R\fendedRunUids\x12(\n" +
+	"\x10revoked_run_uids\x18F \x03(\x06R\x0erevokedRunUids\x12\x18\n" +
 	"\abarrier\x18\x06 \x01(\x04R\abarrier\x12=\n" +
 	"\x1bmax_save_delay_microseconds\x18\a \x01(\rR\x18maxSaveDelayMicroseconds\x12B\n" +
 	"\x1dmessage_interval_microseconds\x18\b \x01(\rR\x1bmessageIntervalMicroseconds\x12#\n" +

@@ -160,13 +160,27 @@ func TestAnnouncedRecord_IsDroppedWhenItsCallOrRunEnds(t *testing.T) {
 	}
 }
 
-func TestSession_EndsWhenTheGenerationOfARunChanges(t *testing.T) {
+func TestRevocation_KeepsAResultUntilItIsSavedInTheNextGeneration(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
-		cluster, first := startSession(t, calltable.Limits{})
-		first.startCall(&pb.Task{CallId: 1})
-		first.generation += 100
-		first.sendTask(&pb.Task{CallId: 2, Agent: 1}, newTestInput())
-		require.Equal(t, map[uint64]bool{1: false}, receive(t, cluster.sessions).getAnnouncedCalls())
+		cluster, session := startSession(t, calltable.Limits{})
+		session.completeCall(&pb.Task{CallId: 1, Agent: 1})
+		stale, running := receive(t, cluster.saves), session.startCall(&pb.Task{CallId: 2, Agent: 2})
+		session.outgoing <- &pb.CoordinatorMessage{RevokedRunUids: []uint64{testUID}, Barrier: 1}
+		receive(t, session.barriers)
+		running.response <- "{}"
+		session.requireReport(2, pb.Outcome_OUTCOME_SUCCEEDED)
+		stale.acknowledge() // A shard in another generation has ignored it.
+		requireNoEvent(t, cluster.saves)
+
+		session.generation, session.encoder = session.generation+1, inputcodec.NewEncoder()
+		for id := range 2 {
+			session.sendTask(&pb.Task{CallId: uint64(1 + id), Agent: int32(1 + id), Recheck: true}, newTestInput())
+			resent := receive(t, cluster.saves)
+			require.Equal(t, session.generation, resent.generation)
+			require.EqualValues(t, 1+id, resent.record.Agent)
+		}
+		require.Empty(t, cluster.sessions)
+		require.Empty(t, session.modelCalls)
 	})
 }
 

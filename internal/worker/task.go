@@ -60,11 +60,10 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 		return nil, fmt.Errorf("settings of run %v were not sent", uid)
 	}
 	// The decoder's table identifies a value by run, agent and step, which is unique only within a generation.
-	if previous, exists := session.generations[uid]; !exists {
-		session.generations[uid] = generation
-	} else if previous != generation {
-		return nil, fmt.Errorf("generation of run %v changed from %x to %x", uid, previous, generation)
+	if previous, exists := session.generations[uid]; exists && previous != generation {
+		session.decoder = inputcodec.NewDecoder()
 	}
+	session.generations[uid] = generation
 	input, err := session.decoder.Decode(message.GetInput())
 	if err != nil {
 		return nil, err

@@ -80,7 +80,8 @@ func TestFirstFollowsOfALaggardRestartsNoCoordinator(t *testing.T) {
 	for _, server := range c.Servers {
 		logs += server.ReadLog()
 	}
-	require.Empty(knownbug.ExpectFailure(t), regexp.MustCompile(`.*must be read again.*`).FindString(logs))
+	require.Regexp(t, `reloading run.*must be read again`, logs)
+	require.Empty(t, regexp.MustCompile(`coordinator stopped.*must be read again.*`).FindString(logs))
 }
 
 func TestIsolatedWorkerCountsTowardMaxConcurrentCalls(t *testing.T) {

@@ -77,6 +77,9 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 			for _, uid := range output.EndedRuns {
 				controls.EndedRunUids = append(controls.EndedRunUids, uint64(uid))
 			}
+			for _, uid := range output.RevokedRuns {
+				controls.RevokedRunUids = append(controls.RevokedRunUids, uint64(uid))
+			}
 			receiver.coordinatorEnd.send(func() { receiver.worker.handleMessage(tasks, controls) })
 		}
 		for _, ended := range output.EndedSessions {

@@ -15,7 +15,6 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"outstep/internal/pb"
@@ -39,8 +38,6 @@ type Config struct {
 	RegionPolicy RegionPolicy
 	PathPolicy   PathPolicy
 	ReportPolicy dispatch.ReportPolicy
-	// RunsWithFollows is optional. It is the result of ListRunsWithFollows for this server's previous Core.
-	RunsWithFollows []world.RunUID
 	// Execution is that of every scoreboard. Its Executor also builds tasks and spans.
 	Execution scoreboard.Execution
 	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
@@ -55,9 +52,7 @@ type Core struct {
 	random     *rand.Rand
 	now        time.Duration
 	output     Output
-	// restartCause, unless nil, becomes the Err of the output after the next, so that the next one's replies are sent.
-	restartCause error
-	// needsDecision is set if a step was released after the dispatcher's latest decision.
+	// needsDecision is set if the dispatcher has had an event after its latest decision.
 	needsDecision bool
 
 	execution         scoreboard.Execution
@@ -73,7 +68,7 @@ type Core struct {
 	pathPolicy       PathPolicy
 	standbyStepCount int64
 
-	runsWithHeldResults []*activeRun
+	runsWithHeldResults, reloadingRuns []*activeRun
 	// canceledResults are held results that the next Output cancels.
 	canceledResults []dispatch.Assignment
 
@@ -110,7 +105,6 @@ func New(config Config) *Core {
 		switch entry := core.catalog.Get(uid); {
 		case entry.IsActive():
 			core.activateRun(entry)
-			core.runs[uid].load.keepsHistories = slices.Contains(config.RunsWithFollows, uid)
 		case !entry.IsVisible():
 			core.dropRun(uid, func() {})
 		case entry.GetState() == pb.RunState_RUN_STATE_COMPLETED:
@@ -154,12 +148,13 @@ func (core *Core) Decide(now time.Duration) Output {
 	core.resolveHeldResults()
 	core.updateRegions()
 	core.executeDecisions(core.dispatcher.Decide(now))
+	core.startReloads()
 	core.startLookups()
 	core.endDrainedSessions()
 	core.sendBarrier()
 	core.saveRoster()
 	output := core.output
-	core.output = Output{Tasks: output.Tasks[:0], Err: core.restartCause}
+	core.output = Output{Tasks: output.Tasks[:0]}
 	return output
 }
 

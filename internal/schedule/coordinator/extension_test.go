@@ -2,11 +2,9 @@ package coordinator
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
@@ -55,7 +53,7 @@ func TestExtensionRestoresTheMovesThatAStandbyLacks(t *testing.T) {
 	f.shards[0].idle = world.IdlePeriod{LastStep: 50, Wake: world.WakeNever, Path: bytes.Repeat(move, 50)}
 	standby := f.startStandby()
 	f.extendRun(30)
-	require.ErrorContains(t, f.sent.Err, "extended to step 30")
+	require.Equal(t, world.Position{X: 30}, f.core.runs[runUID].schedule.GetState(0).Position)
 	f.standby = standby
 	f.startCore()
 	require.Equal(t, paused, f.entry.State)
@@ -63,18 +61,24 @@ func TestExtensionRestoresTheMovesThatAStandbyLacks(t *testing.T) {
 	require.EqualValues(t, 30, f.roster.StandbyRuns[0].Spec.Steps)
 }
 
-func TestExtensionSavesTheLedgerOfAnotherRunWithABudget(t *testing.T) {
+func TestAnExtensionKeepsTheSessionsAndRechecksTheRunsCalls(t *testing.T) {
 	f := newFixture(t)
-	other := proto.CloneOf(f.entry)
-	other.Uid, other.Name, other.Spec.Model.Budget = runUID+1, "other", map[string]float64{"tokens": 1000}
 	f.startCore()
-	f.core.catalog.Put(other)
-	f.core.activateRun(other)
-	f.core.Decide(f.now)
-	f.core.Handle(f.now, UpdateRequested{Run: runUID, Edit: func(entry *pb.Run) error {
-		catalog.ExtendRun(entry, lastStep+1)
-		return nil
-	}})
-	savesLedger := func(command *pb.Command) bool { return command.GetPutLedger().GetRunUid() == other.Uid }
-	require.True(t, slices.ContainsFunc(f.core.Decide(f.now).Commands, savesLedger))
+	f.openSession(1)
+	calls, generation := f.sent.Tasks, f.shards[0].generation
+	require.Len(t, calls, 2)
+	f.sent.Tasks = nil
+	f.extendRun(lastStep + 1)
+	require.Equal(t, generation, f.shards[0].generation, "the worker may still send records of this generation")
+
+	f.echoBarrier(1)
+	require.NoError(t, f.sent.Err)
+	require.Empty(t, f.sent.EndedSessions)
+	require.Empty(t, f.sent.Cancels)
+	require.NotEqual(t, generation, f.shards[0].generation)
+	require.EqualValues(t, lastStep+1, f.core.runs[runUID].schedule.GetLastStep())
+	require.Empty(t, f.listCalledSteps())
+	require.Len(t, f.listRechecks(), 2)
+	require.ElementsMatch(t, []any{calls[0].Call, calls[1].Call}, []any{f.sent.Tasks[0].Call, f.sent.Tasks[1].Call})
+	require.Equal(t, f.shards[0].generation, f.sent.Tasks[0].Generation)
 }

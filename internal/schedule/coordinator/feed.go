@@ -313,10 +313,10 @@ func (core *Core) observeProgress(run *activeRun) {
 	lowestClock := run.schedule.GetLowestSavedClock()
 	run.load.values.releaseReplaced(lowestClock)
 	if err := run.load.values.checkPathCoverage(lowestClock); err != nil {
-		core.restartCause = fmt.Errorf("run %q: %w", run.description.GetName(), err)
+		core.requestReload(run, err)
 	}
 	if run.load.board.NeedsReload() {
-		core.restartCause = fmt.Errorf("run %q: %w", run.description.GetName(), errFollowedStateDiscarded)
+		core.requestReload(run, errFollowedStateDiscarded)
 	}
 	progress := run.load.sumProgress()
 	run.schedule.SetProgress(progress)

@@ -57,7 +57,6 @@ type fixture struct {
 	// standby, unless nil, answers the next Load.
 	standby          *Mirror
 	standbyStepCount int64
-	runsWithFollows  []world.RunUID
 	// sent accumulates the outputs.
 	sent Output
 }
@@ -73,7 +72,7 @@ func (f *fixture) startCore() {
 	f.now, f.sent = 0, Output{}
 	f.core = New(Config{
 		Seed: f.shards[0].generation, ShardCount: len(f.shards), Runs: []*pb.Run{f.entry}, Roster: f.roster,
-		Logger: slog.New(slog.DiscardHandler), StandbyStepCount: f.standbyStepCount, RunsWithFollows: f.runsWithFollows,
+		Logger: slog.New(slog.DiscardHandler), StandbyStepCount: f.standbyStepCount,
 	})
 	f.handleEvents()
 }

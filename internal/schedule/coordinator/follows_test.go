@@ -8,10 +8,9 @@ import (
 	"outstep/internal/world"
 )
 
-func TestNextCoreKeepsHistoriesAfterTheLastFollowsHasEnded(t *testing.T) {
+func TestALaterLoadKeepsHistoriesAfterTheLastFollowsHasEnded(t *testing.T) {
 	f := newFixture(t)
 	f.startCore()
-	require.Empty(t, f.core.ListRunsWithFollows())
 	require.False(t, f.loading.Mirror.keepsHistories)
 
 	f.shards[0].clock = 1
@@ -19,9 +18,9 @@ func TestNextCoreKeepsHistoriesAfterTheLastFollowsHasEnded(t *testing.T) {
 	event.Steps[1].Attributes = world.EncodeAttributes(nil, world.EncodeFollows([]world.AgentIndex{1}), nil)
 	f.handleEvents(event)
 	for range 2 { // No later feed has the follows.
-		f.runsWithFollows = f.core.ListRunsWithFollows()
-		require.Equal(t, []world.RunUID{runUID}, f.runsWithFollows)
-		f.startCore()
+		generation := f.shards[0].generation
+		f.extendRun(f.entry.Spec.Steps + 1)
+		require.NotEqual(t, generation, f.shards[0].generation)
 		require.True(t, f.core.runs[runUID].load.board.KeepsHistories())
 	}
 }

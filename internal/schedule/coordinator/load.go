@@ -43,7 +43,9 @@ const (
 // load is one attempt to take over a run's history. Its cost depends on the range of clocks,
 // not on the length of the run.
 type load struct {
-	phase      loadPhase
+	phase loadPhase
+	// spec has the last step for which the load opens the shards.
+	spec       *pb.RunSpec
 	generation *pb.Generation
 	// reopenings is pb.Generation.Reopenings. It is replaced, never modified.
 	reopenings []*pb.Reopening
@@ -55,8 +57,10 @@ type load struct {
 	board *scoreboard.Scoreboard
 	// hasNewProgress is set while the run is in Core.advancedRuns.
 	hasNewProgress bool
-	// keepsHistories is set by Config.RunsWithFollows, or once a load has failed with errFollowedStateDiscarded.
+	// keepsHistories is set once an earlier load has seen a follows.
 	keepsHistories bool
+	// reloadCause is set while the run is in Core.reloadingRuns.
+	reloadCause error
 
 	// inconsistency is set in phaseInconsistent.
 	inconsistency *Inconsistency
@@ -68,12 +72,13 @@ func (core *Core) drawGeneration(minStep world.Step) *pb.Generation {
 
 // startLoad replaces the run's load, which must not have reached phaseLoaded.
 func (core *Core) startLoad(run *activeRun) {
-	next := &load{feeds: make([]feed, core.shardCount)}
+	next := &load{spec: run.description.GetSpec(), feeds: make([]feed, core.shardCount)}
 	if run.load != nil {
 		core.endLoad(run.load)
 		next.keepsHistories = run.load.keepsHistories
 	}
 	run.load = next
+	run.schedule.SetFinalStep(run.getFinalStep())
 	core.compareLineages(run)
 }
 
@@ -135,7 +140,7 @@ func (run *activeRun) buildOpenCommand(
 	generation *pb.Generation, previousGeneration uint64, minSavedSteps int64,
 ) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_OpenRun{OpenRun: &pb.OpenRun{
-		RunUid: uint64(run.uid), Generation: generation, LastStep: run.description.GetSpec().GetSteps(),
+		RunUid: uint64(run.uid), Generation: generation, LastStep: run.load.spec.GetSteps(),
 		PreviousGeneration: previousGeneration, MinSavedSteps: minSavedSteps, StoresBranchPoint: true,
 	}}}
 }
@@ -159,7 +164,7 @@ func (core *Core) requestMirror(run *activeRun) {
 		}
 	}
 	request := Operation{Kind: Load, Run: run.uid, IDs: load.ids, Mirror: MirrorConfig{
-		Spec: run.description.GetSpec(), ShardCount: core.shardCount, MinStep: world.Step(load.generation.GetMinStep()),
+		Spec: load.spec, ShardCount: core.shardCount, MinStep: world.Step(load.generation.GetMinStep()),
 		Generation: load.generation.GetId(), Execution: core.execution, budgets: core.valueBudgets.divide(loadingCount),
 		pathPolicy: core.pathPolicy, keepsHistories: load.keepsHistories,
 	}}
@@ -195,6 +200,7 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 		core.followShard(run, shard, mirror.knownClocks[shard])
 	}
 	core.observeProgress(run)
+	core.reloadIfExtended(run)
 	core.startRunIfReady(run)
 	core.runLoadCallbacks(run)
 }

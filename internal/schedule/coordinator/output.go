@@ -16,10 +16,10 @@ type Output struct {
 	MaxSaveDelay      time.Duration
 	ReportInterval    time.Duration
 	Confirms, Cancels []SessionCall
-	// EndedRuns and Barrier, unless 0, go to every session.
-	EndedRuns     []world.RunUID
-	Barrier       uint64
-	EndedSessions []EndedSession
+	// These three go to every session. A Barrier of 0 is none, and accompanies no RevokedRuns.
+	EndedRuns, RevokedRuns []world.RunUID
+	Barrier                uint64
+	EndedSessions          []EndedSession
 
 	// Commands are applied to shard 0 in order, within the coordinator's term. If one
 	// fails its outcome is unknown, and the driver discards the Core.

@@ -9,10 +9,10 @@ import (
 
 // One path takes up to 1 MB, and every agent may have one. A path that exceeds the remaining budget is therefore held
 // only as a prefix. The saved record has all of it, and a load reads the moves from the agent's clock on, so the run is
-// loaded again before a prefix ends. That ends the Core, as an extension does (submission.go), and repeats no call.
+// loaded again before a prefix ends (reload.go).
 //
 // Invariant: no step above lastCoveredStep is derived. One Decide derives steps up to MaxSkew above the lowest saved
-// clock, which can then rise by as much, and one more Decide follows the restart's cause. The margin covers both.
+// clock, which can then rise by as much, and one more Decide follows the request for that. The margin covers both.
 
 // PathPolicy bounds the memory for idle paths. The zero value selects defaultPathPolicy.
 type PathPolicy struct {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 )
 
 const (
@@ -29,14 +28,14 @@ func newWalkFixture(t *testing.T, pathBudget byteBudget) *fixture {
 	return f
 }
 
-func TestCoreEndsBeforeItDerivesAStepBeyondAPathsPrefix(t *testing.T) {
+func TestARunIsLoadedAgainBeforeItDerivesAStepBeyondAPathsPrefix(t *testing.T) {
 	const pathBytes = 2 * walkStepCount
 	for _, budget := range []byteBudget{2 * pathBytes, 2*pathBytes - 1} {
 		f := newWalkFixture(t, budget)
 		f.startCore()
-		run := f.core.runs[runUID]
+		run, firstLoad := f.core.runs[runUID], f.core.runs[runUID].load
 		heldBytes := byteBudget(defaultPathPolicy.ByteBudget) - f.core.valueBudgets.path
-		for f.sent.Err == nil && f.entry.State == running {
+		for run.load == firstLoad && f.entry.State == running {
 			require.EqualValues(t, run.schedule.GetClock(1), run.schedule.GetState(1).Position.X)
 			f.handleEvents(f.readFeed(0), f.readFeed(1))
 		}
@@ -46,8 +45,8 @@ func TestCoreEndsBeforeItDerivesAStepBeyondAPathsPrefix(t *testing.T) {
 			continue
 		}
 		require.EqualValues(t, pathBytes+2*prefixMoveCount, heldBytes)
-		require.ErrorContains(t, f.sent.Err, "must be read again")
-		require.LessOrEqual(t, run.schedule.GetClock(1), world.Step(prefixMoveCount))
+		require.ErrorContains(t, firstLoad.reloadCause, "must be read again")
+		require.LessOrEqual(t, firstLoad.board.GetClock(1), world.Step(prefixMoveCount))
 		require.Greater(t, f.shards[1].clock, world.Step(prefixMoveCount-pathMargin))
 	}
 }
@@ -69,5 +68,6 @@ func TestPathsAboveTheirBudgetDoNotEndTheCore(t *testing.T) {
 	for f.sent.Err == nil && f.entry.State == running {
 		f.handleEvents(f.readFeed(0), f.readFeed(1))
 	}
-	require.NoError(knownbug.ExpectFailure(t), f.sent.Err)
+	require.NoError(t, f.sent.Err)
+	require.Equal(t, completed, f.entry.State)
 }

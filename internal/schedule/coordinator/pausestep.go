@@ -14,10 +14,8 @@ import (
 // above it. Invariant: that last step is at most the pause step of the saved entry and of each proposed one, any of
 // which the next coordinator may find. So it is lowered before an entry is proposed, and raised once all are saved.
 
-// getFinalStep returns the step at which the run completes.
-func (run *activeRun) getFinalStep() world.Step {
-	return world.Step(run.description.GetSpec().GetSteps())
-}
+// getFinalStep returns the step at which the run completes, unless it was extended after its load began.
+func (run *activeRun) getFinalStep() world.Step { return world.Step(run.load.spec.GetSteps()) }
 
 func (event PauseStepRequested) applyTo(core *Core) {
 	request := &controlRequest{event.Request, event.Run, pauseStepControl, event.Condition}
@@ -122,8 +120,11 @@ func (core *Core) stopAtLastStep(run *activeRun) {
 		return
 	}
 	core.afterCallsStop(run.uid, state, ignoreResult, func() {
+		if run.load.phase != phaseLoaded { // The run has ended, or its next load decides.
+			return
+		}
 		switch current, isChange := core.findStopState(run); {
-		case !isChange || current != state || core.runs[run.uid] != run:
+		case !isChange || current != state:
 		case state == pb.RunState_RUN_STATE_COMPLETED:
 			core.saveEnd(run.uid, state)
 		default:

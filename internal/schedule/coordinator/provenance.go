@@ -21,7 +21,7 @@ type heldResult struct {
 }
 
 type provenanceState struct {
-	// heldResults is empty unless the run is in Core.runsWithHeldResults.
+	// heldResults is empty unless the run is in Core.runsWithHeldResults, where it may be listed twice.
 	heldResults []heldResult
 	// isUpdating is set from updateProvenance until tasks have the new description.
 	isUpdating     bool
@@ -90,10 +90,10 @@ func (core *Core) pauseForConsent(run *activeRun, edit func(entry *pb.Run)) {
 
 func (core *Core) handleHeldResult(worker dispatch.WorkerID, held *pb.HeldResult) {
 	call := dispatch.Assignment{Worker: worker, Call: dispatch.CallID(held.GetCallId())}
-	if uid, _, _ := core.dispatcher.LocateCall(call.Worker, call.Call); core.runs[uid] != nil {
-		core.holdResult(core.runs[uid], heldResult{call, held.GetResponder()})
-	} else {
+	if uid, _, _ := core.dispatcher.LocateCall(call.Worker, call.Call); core.runs[uid] == nil {
 		core.canceledResults = append(core.canceledResults, call)
+	} else if held.GetResponder() != nil {
+		core.holdResult(core.runs[uid], heldResult{call, held.GetResponder()})
 	}
 }
 

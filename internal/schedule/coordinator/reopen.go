@@ -21,7 +21,7 @@ import (
 //
 // So a shard on an abandoned branch is not reopened, and CheckLineages finds it from the lists of the others.
 
-// maxReopeningCount bounds the list of one generation. The Core restarts at that length, to draw a new generation.
+// maxReopeningCount bounds the list of one generation. At that length the run is loaded again, in a new one.
 const maxReopeningCount = 1024
 
 // reopeningState belongs to one shard of a load.
@@ -58,8 +58,13 @@ func (core *Core) reopenShard(run *activeRun, shard, failureCount int) {
 	feed.reopening.proposal = proposal.ID
 }
 
-// afterReopening calls callback once every shard lists a new reopening of shard, unless the load ends first.
+// afterReopening calls callback once every shard lists a new reopening of shard, unless the run ends first. If the run
+// is or becomes unloaded, its next generation serves the same purpose, so callback need not wait.
 func (core *Core) afterReopening(run *activeRun, shard int, callback func()) {
+	if run.load.phase != phaseLoaded {
+		callback()
+		return
+	}
 	state := &run.load.feeds[shard].reopening
 	state.callbacks = append(state.callbacks, callback)
 	core.reopenShard(run, shard, 0)
@@ -103,8 +108,7 @@ func (core *Core) publishReopening(run *activeRun, shard int, number uint64) {
 		Shard: int32(shard), Number: number, MinStep: int32(run.schedule.GetLowestSavedClock()),
 	})
 	if len(load.reopenings) >= maxReopeningCount {
-		core.restartCause = fmt.Errorf("the shards of run %q were reopened %d times in one generation",
-			run.description.GetName(), len(load.reopenings))
+		core.requestReload(run, fmt.Errorf("its shards were reopened %d times", len(load.reopenings)))
 	}
 	command := &pb.Command{Kind: &pb.Command_PutReopenings{PutReopenings: &pb.PutReopenings{
 		RunUid: uint64(run.uid), Generation: load.generation.GetId(), Reopenings: load.reopenings,

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -77,9 +76,7 @@ func (core *Core) afterStagingCheck(uid world.RunUID, onUncommitted func()) {
 // The catalog entry commits an extension. Every load opens the shards with the entry's last step, so the next one
 // finishes an extension that a crash has interrupted, and a generation has one last step on all shards.
 //
-// An extension therefore needs a new load, which also restores the moves that truncatePath has freed. Workers
-// discard a generation only when their sessions end, so the extension of an active run ends the Core. As in any
-// failover, the next Core adopts the calls in flight.
+// An extension therefore needs a new load (reload.go), which also restores the moves that truncatePath has freed.
 
 func (event UpdateRequested) applyTo(core *Core) {
 	request := &controlRequest{event.Request, event.Run, settingsControl, event.Condition}
@@ -88,16 +85,6 @@ func (event UpdateRequested) applyTo(core *Core) {
 	} else if core.admitControl(request) {
 		core.updateRun(event, func() bool { return core.continueControl(request) },
 			func(reply Reply) { core.finishControl(request, reply) })
-	}
-}
-
-// saveOtherLedgers precedes an extension. A budget counts the calls of unsaved reports at an assumed cost.
-func (core *Core) saveOtherLedgers(extended *activeRun) {
-	for _, uid := range core.catalog.ListUIDs() {
-		run := core.runs[uid]
-		if run != nil && run != extended && len(run.description.GetSpec().GetModel().GetBudget()) > 0 {
-			core.saveLedger(run)
-		}
 	}
 }
 
@@ -132,9 +119,6 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 		onDescribed = core.keepStepOpen(run, world.Step(changedStep))
 	}
 	core.closePredictedSteps(run, entry)
-	if run != nil && entry.GetSpec().GetSteps() > previous.GetSpec().GetSteps() {
-		core.saveOtherLedgers(run)
-	}
 	core.putEntry(entry)
 	if entry.IsActive() && core.runs[event.Run] == nil {
 		core.activateRun(entry) // Its OpenRun follows the entry in the log of shard 0.
@@ -143,11 +127,7 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 	}
 	// No call uses a setting before it is saved.
 	core.afterCommands(func() {
-		switch {
-		case run == nil || core.runs[event.Run] != run:
-		case entry.GetSpec().GetSteps() > run.description.GetSpec().GetSteps():
-			core.restartCause = fmt.Errorf("run %q was extended to step %d", entry.GetName(), entry.Spec.GetSteps())
-		default:
+		if run != nil && core.runs[event.Run] == run {
 			run.description = describeRun(entry)
 			run.schedule.SetModel(entry.GetSpec().GetModel())
 			run.schedule.SetReruns(entry.GetReruns())
@@ -155,9 +135,11 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 				core.afterBarrier(func() {}) // Workers return the tasks that were prefetched under the previous ones.
 			}
 			if isHeld {
-				core.endModelChange(run)
+				// Every shard would then reveal a rollback of shard 0 that loses the change, as keepStepOpen explains.
+				core.afterReopening(run, 0, func() { core.addHold(run, -1) })
 			}
 			onDescribed()
+			core.reloadIfExtended(run)
 		}
 	})
 	sendReply(Reply{Request: event.Request, Run: entry})
@@ -169,16 +151,6 @@ func haveEqualCallLimitsAndURLs(first, second *pb.Model) bool {
 		first.GetCallsPerEndpoint() == second.GetCallsPerEndpoint() &&
 		maps.Equal(first.GetMaxUsagePerSecond(), second.GetMaxUsagePerSecond()) &&
 		slices.Equal(first.GetUrls(), second.GetUrls())
-}
-
-// endModelChange removes the hold of holdForModelChange once every shard would reveal a rollback of shard 0 that loses
-// the change, as keepStepOpen explains. For an inconsistent run, the generation of its next load does that.
-func (core *Core) endModelChange(run *activeRun) {
-	if run.load.phase == phaseLoaded {
-		core.afterReopening(run, 0, func() { core.addHold(run, -1) })
-	} else {
-		core.addHold(run, -1)
-	}
 }
 
 // holdForModelChange reports whether entry changes the model of an active run, and if so adds a hold.

@@ -106,11 +106,7 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		servedURLs:        importServedURLs(entry.GetLedger()),
 		inheritedLimits:   entry.GetLedger().GetEndpointLimits(),
 	}
-	run.ready = order.NewQueue(order.Config{
-		AgentCount: int(run.agentCount), Routes: run.routes, EstimateLastStep: run.estimateLastAffordableStep,
-		GetAgent: func(agent world.AgentIndex) *order.Agent { return &run.agents[agent].Agent },
-	})
-	run.speculation = newSpeculation(run)
+	run.createQueues()
 	if input := entry.GetLedger().GetKeptInput(); input != nil {
 		run.replay.inputs = []*pb.KeptInput{input}
 	}

@@ -96,8 +96,8 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 	driver.core = coordinator.New(coordinator.Config{
 		Seed: rand.Uint64(), ShardCount: driver.shardCount, Runs: runs, Roster: roster, Logger: slog.Default(),
 		StandbyStepCount: service.tuning.StandbyStepCount, RegionPolicy: service.tuning.RegionPolicy,
-		PathPolicy: service.tuning.PathPolicy, RunsWithFollows: service.runsWithFollows,
-		Execution: service.tuning.getExecution(), GetNeighborBuffer: getNeighborBuffer,
+		PathPolicy: service.tuning.PathPolicy,
+		Execution:  service.tuning.getExecution(), GetNeighborBuffer: getNeighborBuffer,
 		ReportPolicy: service.tuning.ReportPolicy,
 	})
 	driver.maxDirectSessionCount = cmp.Or(

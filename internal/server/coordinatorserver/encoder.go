@@ -35,10 +35,12 @@ type messageEncoder struct {
 	send     func(*pb.CoordinatorMessage) error
 	inputs   *inputcodec.Encoder
 	sentRuns map[world.RunUID]*pb.RunSpec
+	// generations has that of the latest task of each run, ended ones included.
+	generations map[world.RunUID]uint64
 }
 
 func newMessageEncoder(send func(*pb.CoordinatorMessage) error) *messageEncoder {
-	return &messageEncoder{send, inputcodec.NewEncoder(), map[world.RunUID]*pb.RunSpec{}}
+	return &messageEncoder{send, inputcodec.NewEncoder(), map[world.RunUID]*pb.RunSpec{}, map[world.RunUID]uint64{}}
 }
 
 // sendTasks sends tasks in as many messages as they need. It adds the last of them to controls.
@@ -81,6 +83,12 @@ func (encoder *messageEncoder) encodeTasks(
 		if encoder.sentRuns[task.Run] != task.Description.GetSpec() {
 			encoder.sentRuns[task.Run], runs = task.Description.GetSpec(), append(runs, task.Description)
 			settingsBytes += proto.Size(task.Description)
+		}
+		if previous, exists := encoder.generations[task.Run]; !exists || previous != task.Generation {
+			encoder.generations[task.Run] = task.Generation
+			if exists {
+				encoder.inputs = &inputcodec.Encoder{SkipsTable: encoder.inputs.SkipsTable}
+			}
 		}
 		if index == len(buffer.tasks) {
 			buffer.tasks = append(buffer.tasks, &pb.Task{Input: &pb.Input{}})

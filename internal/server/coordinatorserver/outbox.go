@@ -118,12 +118,15 @@ func (outbox *outbox) addCancel(id dispatch.CallID) {
 	outbox.update(func() { outbox.controls.CanceledCallIds = append(outbox.controls.CanceledCallIds, uint64(id)) })
 }
 
-func (outbox *outbox) addBroadcast(endedRuns []world.RunUID, barrier uint64) {
+func (outbox *outbox) addBroadcast(output *coordinator.Output) {
 	outbox.update(func() {
-		for _, uid := range endedRuns {
+		for _, uid := range output.EndedRuns {
 			outbox.controls.EndedRunUids = append(outbox.controls.EndedRunUids, uint64(uid))
 		}
-		outbox.controls.Barrier = max(outbox.controls.Barrier, barrier)
+		for _, uid := range output.RevokedRuns {
+			outbox.controls.RevokedRunUids = append(outbox.controls.RevokedRunUids, uint64(uid))
+		}
+		outbox.controls.Barrier = max(outbox.controls.Barrier, output.Barrier)
 	})
 }
 

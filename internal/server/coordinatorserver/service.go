@@ -18,7 +18,6 @@ import (
 	"outstep/internal/server/submission"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
-	"outstep/internal/world"
 )
 
 // electionTimeout is how long a request waits for this server to become the
@@ -36,8 +35,6 @@ type Service struct {
 	standbys *standbySet
 	presence *presenceTable
 	tuning   Tuning
-	// runsWithFollows passes from one Core to the next. Only the goroutine of Run uses it.
-	runsWithFollows []world.RunUID
 
 	mutex   sync.Mutex
 	current *driver       // nil unless this server coordinates
@@ -88,9 +85,7 @@ func (service *Service) coordinateTerm(ctx context.Context, term uint64) error {
 	driver.startResolver()
 	go driver.monitorServers()
 	go driver.detectCrashedWorkers(len(driver.core.ListAwaitedWorkers()))
-	err = driver.runLoop()
-	service.runsWithFollows = driver.core.ListRunsWithFollows()
-	return err
+	return driver.runLoop()
 }
 
 func (service *Service) setDriver(driver *driver) {

@@ -124,7 +124,7 @@ func (driver *driver) sendToSessions(output *coordinator.Output) {
 	}
 	if len(output.EndedRuns) > 0 || output.Barrier != 0 {
 		for _, session := range driver.sessions {
-			session.outbox.addBroadcast(output.EndedRuns, output.Barrier)
+			session.outbox.addBroadcast(output)
 		}
 	}
 	for _, ended := range output.EndedSessions {

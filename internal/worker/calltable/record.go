@@ -30,9 +30,9 @@ type Record struct {
 // GetShard returns the shard that stores the record.
 func (record *Record) GetShard() int { return record.shard.id }
 
-// isCurrent reports whether the record still waits for an acknowledgment in the session that took it.
+// isCurrent reports whether the record still waits for an acknowledgment in the session and generation that took it.
 func (record *Record) isCurrent() bool {
-	return record.call.shard == record.shard && record.call.isSaving()
+	return record.call.shard == record.shard && record.call.generation == record.Generation && record.call.isSaving()
 }
 
 func (call *call) isSaving() bool {
@@ -104,17 +104,23 @@ func (table *Table) MarkSaved(records []Record) {
 }
 
 func (table *Table) dropRecord(call *call) {
-	if shard := call.shard; call.isSaving() {
-		shard.unacknowledgedBytes -= len(call.record)
-		if shard.unacknowledgedBytes <= table.limits.UnacknowledgedBytes {
-			for len(shard.withheld) > 0 {
-				table.releaseWithheldReport(shard.withheld.pop())
-			}
-		}
+	if call.isSaving() {
+		table.releaseRecordBytes(call)
 	}
 	call.record = nil
 	table.releaseWithheldReport(call)
 	table.removeIfComplete(call)
+}
+
+// releaseRecordBytes precedes the end of call.isSaving.
+func (table *Table) releaseRecordBytes(call *call) {
+	shard := call.shard
+	shard.unacknowledgedBytes -= len(call.record)
+	if shard.unacknowledgedBytes <= table.limits.UnacknowledgedBytes {
+		for len(shard.withheld) > 0 {
+			table.releaseWithheldReport(shard.withheld.pop())
+		}
+	}
 }
 
 func (table *Table) releaseWithheldReport(call *call) {

@@ -43,6 +43,9 @@ func (table *Table) ApplyControls(message *pb.CoordinatorMessage) {
 			table.counts.endRun(uid)
 		}
 	}
+	for _, uid := range message.GetRevokedRunUids() {
+		table.revokeGeneration(uid)
+	}
 	if message.GetBarrier() != 0 {
 		table.setBarrier(message.GetBarrier())
 	}

@@ -1,0 +1,65 @@
+package dispatch
+
+import (
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/order"
+	"outstep/internal/world"
+)
+
+// Unload returns the run to its state before Load, as if a new dispatcher had adopted its calls. The ledger, the limits
+// and what is known about the endpoints stay. It directly follows Decide, and the caller then revokes the run's
+// generation on every worker, so that each call needs the recheck that the next Load brings.
+func (run *Run) Unload(spec *pb.RunSpec) {
+	dispatcher := run.dispatcher
+	run.activate()
+	run.speculation.cancelCalls()
+	var attached []*call
+	for _, agent := range run.listAgentsWithCalls() {
+		attached = slices.AppendSeq(attached, run.listCalls(agent))
+	}
+	for _, call := range attached {
+		run.detachCall(call)
+	}
+	for retry := range run.retries.states {
+		run.inheritedVariants[retry.step] += retry.keyVariant
+	}
+	dispatcher.burst = startBurst{}
+
+	run.board, run.agents, run.started, run.savedStepCount = nil, nil, false, 0
+	run.agentCount, run.retries = spec.GetAgentCount(), newRetryTable()
+	run.bypass, run.reuse, run.idleSaves, run.failures = windowBypass{}, reuseQueue{}, idleSaves{}, failureLog{}
+	run.createQueues()
+	run.ready.SetDispatchOrder(run.model.GetDispatchOrder())
+	run.ready.SetRunningCount(run.callCounts.running)
+	isOwn := func(call *call) bool { return call.run == run }
+	dispatcher.recheckQueue = slices.DeleteFunc(dispatcher.recheckQueue, isOwn)
+	for _, worker := range dispatcher.workers {
+		worker.deferredRechecks = slices.DeleteFunc(worker.deferredRechecks, isOwn)
+		for _, call := range worker.calls {
+			if isOwn(call) {
+				run.acceptAnnouncedAgent(call.Agent)
+				call.measurement, call.hasWitness = order.Measurement{}, false
+			}
+		}
+	}
+	for _, call := range slices.Backward(attached) {
+		run.acceptAnnouncedAgent(call.Agent)
+		dispatcher.countCall(call, -1)
+		call.kind = kindAnnounced
+		dispatcher.countCall(call, 1)
+		run.attachCall(call)
+	}
+}
+
+// SetFinalStep gives a run that is not loaded the last step of its spec.
+func (run *Run) SetFinalStep(step world.Step) { run.finalStep, run.lastStep = step, step }
+
+func (run *Run) createQueues() {
+	run.ready = order.NewQueue(order.Config{
+		AgentCount: int(run.agentCount), Routes: run.routes, EstimateLastStep: run.estimateLastAffordableStep,
+		GetAgent: func(agent world.AgentIndex) *order.Agent { return &run.agents[agent].Agent },
+	})
+	run.speculation = newSpeculation(run)
+}

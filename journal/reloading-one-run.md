@@ -1,0 +1,36 @@
+# Reloading one run
+
+## Problem
+
+Five events ended the coordinator's core for the sake of one run: an extension, a first `follows` of a lagging agent, idle paths above their
+budget, 1,024 reopenings and a rollback. Each needs a new generation, and workers gave up a generation only with their sessions. So every worker
+reconnected, and every run was loaded again. The cost grew with the number of runs, and so did the frequency.
+
+## Options
+
+These were compared by reasoning, and only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| End all sessions, but keep the core | Every call of every run is still rechecked. |
+| Remove the run and add it again, with workers announcing its calls | It needs a second kind of announcement, and a second way to reconcile the ledger. |
+| Let the run's calls finish first | The slowest call sets the delay, and a hung one blocks the extension until its timeout. |
+| Open the new generation without telling the workers | A shard acknowledges and ignores a record of the old one, so its worker would forget a paid result. |
+| **Keep the dispatcher's calls and ledger, revoke the generation on the workers, and wait for a barrier** | Chosen |
+
+The dispatcher already knows every call, so it only demotes them to calls that need a recheck.
+
+## Details that the first sketch lacked
+
+- The acknowledgment of a record that was sent before the revocation can arrive after the recheck. It now counts only for the generation in which
+  the record was sent.
+- A record can be saved, and seen by the coordinator, before its worker has the acknowledgment. That worker would hold the result forever, so it lists
+  every revoked result, and the coordinator cancels those that it no longer knows.
+- A load used the run's current settings. An extension between its opening of the shards and its scoreboard would have given the two different last
+  steps. A load now keeps the settings with which it began, and is replaced if they are outdated when it ends.
+- The first simulation runs panicked on the report of a canceled call, because only the agents of attached calls had been allocated again.
+
+Extending a completed run had also ended the session of each worker that had served it, since the input codec's table is valid for only one
+generation of a run. Both sides now empty the table when a run's generation changes.
+
+A rollback still ends the core. It concerns every run on that shard, and no barrier may delay the fencing of a history that is known to be wrong.
