@@ -2,7 +2,9 @@
 package forkjoin
 
 import (
+	"fmt"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 )
@@ -19,6 +21,7 @@ const (
 
 // Run calls runTask once for each index below taskCount, and returns when all calls have. It starts goroutines
 // only once the first tasks show that the rest will repay them. The caller never waits for a goroutine to start.
+// The panic of any task reaches the caller.
 func Run(taskCount int, runTask func(index int)) {
 	startTime := time.Now()
 	for finishedCount := 1; finishedCount <= taskCount; finishedCount++ {
@@ -38,14 +41,36 @@ func RunEagerly(taskCount int, runTask func(index int)) {
 	runConcurrently(min(taskCount, maxGoroutineCount, runtime.GOMAXPROCS(0)), 0, taskCount, runTask)
 }
 
+// taskPanic carries a panic to the caller's goroutine, whose own stack lacks the task.
+type taskPanic struct {
+	cause any
+	stack []byte
+}
+
+func (failure *taskPanic) Error() string { return fmt.Sprintf("%v\n%s", failure.cause, failure.stack) }
+
+func (failure *taskPanic) Unwrap() error {
+	err, _ := failure.cause.(error)
+	return err
+}
+
 func runConcurrently(goroutineCount, firstIndex, endIndex int, runTask func(index int)) {
 	var nextIndex, unfinishedCount atomic.Int64
 	nextIndex.Store(int64(firstIndex))
 	unfinishedCount.Store(int64(endIndex - firstIndex))
 	finished := make(chan struct{})
+	var failure atomic.Pointer[taskPanic]
+	runAndRecover := func(index int) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				failure.Store(&taskPanic{cause, debug.Stack()})
+			}
+		}()
+		runTask(index)
+	}
 	runTasks := func() {
 		for index := int(nextIndex.Add(1)) - 1; index < endIndex; index = int(nextIndex.Add(1)) - 1 {
-			runTask(index)
+			runAndRecover(index)
 			if unfinishedCount.Add(-1) == 0 {
 				close(finished)
 			}
@@ -59,5 +84,8 @@ func runConcurrently(goroutineCount, firstIndex, endIndex int, runTask func(inde
 		if time.Since(startTime) > maxSpinDuration {
 			<-finished
 		}
+	}
+	if failed := failure.Load(); failed != nil {
+		panic(failed)
 	}
 }

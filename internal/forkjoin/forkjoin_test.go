@@ -39,3 +39,13 @@ func TestLongTasksRunConcurrently(t *testing.T) {
 		}
 	})
 }
+
+func TestThePanicOfAConcurrentTaskReachesTheCaller(t *testing.T) {
+	defer func() { require.ErrorIs(t, recover().(error), assert.AnError) }()
+	RunEagerly(16, func(index int) {
+		time.Sleep(time.Millisecond) // so that other goroutines get tasks
+		if index > 0 {
+			panic(assert.AnError)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,4 +99,37 @@ func TestPauseAtStepStopsEveryAgentThereDespiteACrash(t *testing.T) {
 	require.Contains(t, run.runCommand("status"), fmt.Sprintf("at clocks %d-%d", pauseStep, pauseStep))
 	run.runCommand("resume")
 	requireLines(t, expected, run.waitAndExport())
+}
+
+// The agents form a crowd, so that their inputs use the table of the session's codec in every generation.
+func TestExtensionsRepeatNoCallAndInterruptNoOtherRun(t *testing.T) {
+	t.Parallel()
+	const agentCount, extensionCount = 70, 5
+	cluster := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 2, SlotCount: 40})
+	release := make(chan struct{})
+	otherModel := startModel(t, func(call *call) {
+		if call.Step == 2 {
+			call.waitForRelease(release)
+		}
+		respondIdle(call)
+	})
+	other := cluster.submitRun(t, otherModel.writeScenario(t, 2, buildAgentLines(1)...))
+	otherModel.waitForCalls(t, 2)
+
+	model := startModel(t, func(call *call) {
+		time.Sleep(time.Duration(call.Agent.X) * time.Millisecond)
+		respondWithChecksum(call)
+	})
+	path := model.writeScenario(t, 10, buildAgentLines(agentCount)...)
+	extended := cluster.submitRun(t, path, "--set=radius=200")
+	for index := range extensionCount {
+		extended.startSubmit(path, "--set=radius=200", fmt.Sprint("--set=steps=", 11+index)).requireExit(0)
+	}
+	extended.runCommand("wait")
+	extended.runCommand("verify")
+	require.Len(t, model.getCalls(), agentCount*(10+extensionCount))
+	require.Contains(t, other.fetchBody(""), `"started_call_count":2,`, "a new coordinator would count from 0")
+	close(release)
+	other.runCommand("wait")
+	require.Len(t, otherModel.getCalls(), 2)
 }

@@ -38,6 +38,8 @@ type Config struct {
 	RegionPolicy RegionPolicy
 	PathPolicy   PathPolicy
 	ReportPolicy dispatch.ReportPolicy
+	// FailedRuns is optional. It is the result of ListFailedRuns for this server's previous Core.
+	FailedRuns map[world.RunUID]string
 	// Execution is that of every scoreboard. Its Executor also builds tasks and spans.
 	Execution scoreboard.Execution
 	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
@@ -105,6 +107,9 @@ func New(config Config) *Core {
 		switch entry := core.catalog.Get(uid); {
 		case entry.IsActive():
 			core.activateRun(entry)
+			if cause := config.FailedRuns[uid]; cause != "" {
+				core.refuseFailedRun(core.runs[uid], cause)
+			}
 		case !entry.IsVisible():
 			core.dropRun(uid, func() {})
 		case entry.GetState() == pb.RunState_RUN_STATE_COMPLETED:

@@ -310,6 +310,7 @@ func (core *Core) observeNewProgress() {
 }
 
 func (core *Core) observeProgress(run *activeRun) {
+	defer run.uid.TagPanic()
 	lowestClock := run.schedule.GetLowestSavedClock()
 	run.load.values.releaseReplaced(lowestClock)
 	if err := run.load.values.checkPathCoverage(lowestClock); err != nil {

@@ -57,6 +57,7 @@ type fixture struct {
 	// standby, unless nil, answers the next Load.
 	standby          *Mirror
 	standbyStepCount int64
+	failedRuns       map[world.RunUID]string
 	// sent accumulates the outputs.
 	sent Output
 }
@@ -72,7 +73,7 @@ func (f *fixture) startCore() {
 	f.now, f.sent = 0, Output{}
 	f.core = New(Config{
 		Seed: f.shards[0].generation, ShardCount: len(f.shards), Runs: []*pb.Run{f.entry}, Roster: f.roster,
-		Logger: slog.New(slog.DiscardHandler), StandbyStepCount: f.standbyStepCount,
+		Logger: slog.New(slog.DiscardHandler), StandbyStepCount: f.standbyStepCount, FailedRuns: f.failedRuns,
 	})
 	f.handleEvents()
 }

@@ -15,6 +15,8 @@ type Inconsistency struct {
 	// CommonStep is a step up to which every shard has every record, all of one history.
 	// It is below the run's first step if there is none.
 	CommonStep world.Step
+	// isPanic is set if the run was refused for a panic instead (panics.go). Cause is then the whole reason.
+	isPanic bool
 }
 
 // CheckLineages returns nil if the shards' records all belong to one history. A nil shard lacks the run.
@@ -40,7 +42,9 @@ func CheckLineageSubset(spec *pb.RunSpec, shards map[int]*pb.Progress) *Inconsis
 		progress := shards[shard]
 		found.CommonStep = min(found.CommonStep, world.Step(progress.GetMinStep()))
 		if progress == nil || world.Step(progress.GetMinStep()) < firstStep {
-			return &Inconsistency{fmt.Sprintf("shard %d lacks the initial states", shard), firstStep - 1}
+			return &Inconsistency{
+				Cause: fmt.Sprintf("shard %d lacks the initial states", shard), CommonStep: firstStep - 1,
+			}
 		}
 		for _, generation := range progress.GetLineage().GetGenerations() {
 			shardCounts[generation.GetId()]++
@@ -89,5 +93,5 @@ func checkSkew(lowest, highest, maxSkew world.Step) *Inconsistency {
 	}
 	cause := fmt.Sprintf("clocks range from %d to %d, but max_skew and lookahead allow a difference of %d",
 		lowest, highest, maxSkew)
-	return &Inconsistency{cause, lowest}
+	return &Inconsistency{Cause: cause, CommonStep: lowest}
 }

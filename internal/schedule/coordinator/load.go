@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/scoreboard"
@@ -64,6 +65,10 @@ type load struct {
 
 	// inconsistency is set in phaseInconsistent.
 	inconsistency *Inconsistency
+	// panicCause is set from refuseFailedRun on, which may precede phaseInconsistent.
+	panicCause string
+	// No request replaces the load before retryTime.
+	retryTime time.Duration
 }
 
 func (core *Core) drawGeneration(minStep world.Step) *pb.Generation {
@@ -170,7 +175,9 @@ func (core *Core) requestMirror(run *activeRun) {
 	}}
 	request.PauseStep = world.Step(core.catalog.Get(run.uid).GetPauseStep())
 	core.repeatUntilAnswered(load, request, func(result OperationEnded) {
-		if result.Err != nil {
+		if failure, isPanic := errors.AsType[*world.RunPanic](result.Err); isPanic { // The Mirror shares nothing.
+			core.refuseFailedRun(run, describePanic(failure))
+		} else if result.Err != nil {
 			load.keepsHistories = load.keepsHistories || errors.Is(result.Err, errFollowedStateDiscarded)
 			core.startLoad(run)
 		} else {
@@ -214,7 +221,8 @@ func (core *Core) handleRollback(run *activeRun, shard int, mismatch string) {
 // afterLoad calls callback once the run is loaded, is newly found inconsistent, or has ended.
 func (core *Core) afterLoad(uid world.RunUID, callback func()) {
 	run := core.runs[uid]
-	if run == nil || run.load.phase == phaseLoaded {
+	if run == nil || run.load.phase == phaseLoaded ||
+		run.load.phase == phaseInconsistent && core.now < run.load.retryTime {
 		callback()
 		return
 	}

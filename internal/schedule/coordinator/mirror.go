@@ -130,7 +130,7 @@ func (mirror *Mirror) addUpdate(update boardUpdate) {
 	case mirror.inconsistency == nil:
 		if mismatch := update.applyTo(mirror.board); mismatch != "" {
 			cause := fmt.Sprintf("shard %d %s", update.Agent.GetShard(len(mirror.shards)), mismatch)
-			mirror.inconsistency = &Inconsistency{cause, mirror.board.GetLowestSavedClock()}
+			mirror.inconsistency = &Inconsistency{Cause: cause, CommonStep: mirror.board.GetLowestSavedClock()}
 		}
 	}
 }
@@ -212,7 +212,7 @@ func checkCut(board *scoreboard.Scoreboard, ids []string, shardCount int) *Incon
 		return nil
 	}
 	if board.HasBirths() {
-		return &Inconsistency{describeLostDependency(board, dependent), lowest}
+		return &Inconsistency{Cause: describeLostDependency(board, dependent), CommonStep: lowest}
 	}
 	return &Inconsistency{CommonStep: lowest, Cause: fmt.Sprintf(
 		"step %d of agent %q was computed after step %d of agent %q, which shard %d no longer has",

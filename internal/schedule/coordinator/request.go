@@ -64,11 +64,12 @@ func (core *Core) retryOperation(failed *operation) {
 	core.startOperation(failed)
 }
 
-// repeatUntilAnswered passes the first result without an error, or with ErrAbsent, to onAnswer.
+// repeatUntilAnswered passes the first result without an error, with ErrAbsent or of a panicked Load to onAnswer.
 func (core *Core) repeatUntilAnswered(owner *load, request Operation, onAnswer func(OperationEnded)) {
 	repeated := &operation{Operation: request, load: owner}
 	repeated.onEnd = func(result OperationEnded) {
-		if result.Err == nil || errors.Is(result.Err, ErrAbsent) {
+		_, isPanic := errors.AsType[*world.RunPanic](result.Err)
+		if result.Err == nil || errors.Is(result.Err, ErrAbsent) || isPanic && request.Kind == Load {
 			onAnswer(result)
 		} else {
 			core.retryOperation(repeated)
@@ -94,12 +95,14 @@ func (core *Core) cancelOperationsOf(owner *load) {
 
 func (event StepsReceived) applyTo(core *Core) {
 	if following := core.operations[event.Operation]; following != nil {
+		defer following.Run.TagPanic()
 		following.onSteps(event)
 	}
 }
 
 func (event OperationEnded) applyTo(core *Core) {
 	if ended := core.operations[event.Operation]; ended != nil {
+		defer ended.Run.TagPanic()
 		delete(core.operations, event.Operation)
 		ended.onEnd(event)
 	}

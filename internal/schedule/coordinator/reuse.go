@@ -148,6 +148,7 @@ func (core *Core) startLookups() {
 }
 
 func (run *activeRun) takeLookups() (lookups []Lookup) {
+	defer run.uid.TagPanic()
 	lastStep, neighborCount := world.Step(world.MaxStep), 0
 	if run.reuse.latestClock == run.schedule.GetLowestClock() {
 		lastStep = cmp.Or(run.reuse.latest.StepLimit, lastStep)

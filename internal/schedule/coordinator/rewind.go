@@ -11,13 +11,15 @@ import (
 const inconsistencyPrefix = "saved steps were lost or rolled back"
 
 func (found *Inconsistency) isRepairable(entry *pb.Run) bool {
-	return found.CommonStep >= world.Step(entry.GetSpec().GetFirstStep())
+	return !found.isPanic && found.CommonStep >= world.Step(entry.GetSpec().GetFirstStep())
 }
 
 // FormatReason returns the cause, and what the user can do about it.
 func (found *Inconsistency) FormatReason(entry *pb.Run) string {
 	var remedy string
 	switch {
+	case found.isPanic:
+		return found.Cause
 	case !found.isRepairable(entry):
 		remedy = "put back its newer data directories, or use `outstep restore` in a cluster without this run"
 	case entry.GetState() == pb.RunState_RUN_STATE_CANCELED:

@@ -16,6 +16,11 @@ func (core *Core) buildTasks(starts []dispatch.Start) {
 	core.output.Tasks = slices.Grow(core.output.Tasks, len(starts))[:len(starts)]
 	core.execution.RunRanges(len(starts), func(first, end int) {
 		run := core.runs[starts[first].Run]
+		defer func() {
+			if cause := recover(); cause != nil {
+				panic(run.uid.WrapPanic(cause))
+			}
+		}()
 		var remoteInputs []world.RemoteInput
 		for index := first; index < end; index++ {
 			start := &starts[index]

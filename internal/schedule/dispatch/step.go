@@ -50,6 +50,7 @@ func (run *Run) isReleased(step world.AgentStep) bool {
 
 // drainScoreboard fills readyBuffer. It uses nothing of the dispatcher or of another run.
 func (run *Run) drainScoreboard() {
+	defer run.uid.TagPanic()
 	run.readyBuffer = run.readyBuffer[:0]
 	if run.board != nil {
 		run.readyBuffer = run.board.DrainReady(run.readyBuffer)
@@ -58,6 +59,7 @@ func (run *Run) drainScoreboard() {
 
 // collectReadySteps follows drainScoreboard.
 func (run *Run) collectReadySteps() {
+	defer run.uid.TagPanic()
 	for index, agent := range run.readyBuffer {
 		run.preloadAgents(run.readyBuffer, index)
 		isRepeated := run.agents[agent].IsReleased || run.isWithheld(agent)

@@ -96,8 +96,8 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 	driver.core = coordinator.New(coordinator.Config{
 		Seed: rand.Uint64(), ShardCount: driver.shardCount, Runs: runs, Roster: roster, Logger: slog.Default(),
 		StandbyStepCount: service.tuning.StandbyStepCount, RegionPolicy: service.tuning.RegionPolicy,
-		PathPolicy: service.tuning.PathPolicy,
-		Execution:  service.tuning.getExecution(), GetNeighborBuffer: getNeighborBuffer,
+		PathPolicy: service.tuning.PathPolicy, FailedRuns: service.failedRuns,
+		Execution: service.tuning.getExecution(), GetNeighborBuffer: getNeighborBuffer,
 		ReportPolicy: service.tuning.ReportPolicy,
 	})
 	driver.maxDirectSessionCount = cmp.Or(
@@ -106,7 +106,8 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 	return driver, nil
 }
 
-func (driver *driver) runLoop() error {
+func (driver *driver) runLoop() (err error) {
+	defer catchPanic(0, &err)
 	defer driver.publishMetrics(dispatch.Statistics{})
 	startTime, timer := time.Now(), time.NewTimer(0)
 	defer timer.Stop()

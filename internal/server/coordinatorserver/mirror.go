@@ -49,7 +49,10 @@ func startFeeder(
 	return feeder
 }
 
-func (feeder *mirrorFeeder) feedMirror(uid world.RunUID, config coordinator.MirrorConfig, follow followFunc) error {
+func (feeder *mirrorFeeder) feedMirror(
+	uid world.RunUID, config coordinator.MirrorConfig, follow followFunc,
+) (err error) {
+	defer catchPanic(uid, &err)
 	mirror, messages := coordinator.NewMirror(config), make(chan feedMessage, mirrorQueueLength)
 	for shard := range config.ShardCount {
 		request := newFollowRequest(shard, uid, mirror.GetFirstStep())

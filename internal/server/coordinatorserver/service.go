@@ -4,6 +4,7 @@ package coordinatorserver
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"outstep/internal/server/submission"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
+	"outstep/internal/world"
 )
 
 // electionTimeout is how long a request waits for this server to become the
@@ -35,6 +37,8 @@ type Service struct {
 	standbys *standbySet
 	presence *presenceTable
 	tuning   Tuning
+	// failedRuns passes from one Core to the next. Only the goroutine of Run uses it.
+	failedRuns map[world.RunUID]string
 
 	mutex   sync.Mutex
 	current *driver       // nil unless this server coordinates
@@ -85,7 +89,10 @@ func (service *Service) coordinateTerm(ctx context.Context, term uint64) error {
 	driver.startResolver()
 	go driver.monitorServers()
 	go driver.detectCrashedWorkers(len(driver.core.ListAwaitedWorkers()))
-	return driver.runLoop()
+	err = driver.runLoop()
+	failure, _ := errors.AsType[*world.RunPanic](err)
+	service.failedRuns = driver.core.ListFailedRuns(failure)
+	return err
 }
 
 func (service *Service) setDriver(driver *driver) {

@@ -98,8 +98,11 @@ func (driver *driver) endOperation(id coordinator.OperationID) {
 	}
 }
 
-func (driver *driver) performOperation(ctx context.Context, request coordinator.Operation) coordinator.OperationEnded {
-	result := coordinator.OperationEnded{Operation: request.ID}
+func (driver *driver) performOperation(
+	ctx context.Context, request coordinator.Operation,
+) (result coordinator.OperationEnded) {
+	defer catchPanic(request.Run, &result.Err)
+	result.Operation = request.ID
 	switch request.Kind {
 	case coordinator.ReadIDs:
 		result.IDs, result.Err = driver.standbys.getAgentIDs(ctx, request.Run)

@@ -2,12 +2,9 @@ package regionserver
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"runtime/debug"
-	"sync/atomic"
 
-	"outstep/internal/forkjoin"
 	"outstep/internal/pb"
 )
 
@@ -25,20 +22,4 @@ func (hosted *hostedRegion) applyUpdate(update *pb.RegionUpdate) (report *pb.Reg
 		}
 	}()
 	return hosted.region.ApplyUpdate(update)
-}
-
-// runTasks is forkjoin.Run, but repeats the panic of any task on the calling goroutine.
-func runTasks(taskCount int, runTask func(index int)) {
-	var failure atomic.Pointer[string]
-	forkjoin.Run(taskCount, func(index int) {
-		defer func() {
-			if cause := recover(); cause != nil {
-				failure.Store(new(fmt.Sprintf("%v\n%s", cause, debug.Stack())))
-			}
-		}()
-		runTask(index)
-	})
-	if cause := failure.Load(); cause != nil {
-		panic(*cause)
-	}
 }

@@ -3,7 +3,6 @@ package regionserver
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -47,16 +46,4 @@ func TestAnIllegalUpdateEndsOnlyItsRegion(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int32{0, 3}, report.GetIdleSaves())
 	service.deleteRegion(0)
-}
-
-func TestThePanicOfAConcurrentTaskReachesTheCaller(t *testing.T) {
-	require.Panics(t, func() {
-		runTasks(16, func(index int) {
-			// Slow tasks make forkjoin start goroutines.
-			time.Sleep(time.Millisecond)
-			if index > 0 {
-				panic("task")
-			}
-		})
-	})
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"outstep/internal/forkjoin"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/schedule/coordinator"
@@ -27,7 +28,7 @@ var (
 	})
 )
 
-var execution = scoreboard.Execution{Executor: runTasks, WorkLimit: scoreboard.DefaultWorkLimit}
+var execution = scoreboard.Execution{Executor: forkjoin.Run, WorkLimit: scoreboard.DefaultWorkLimit}
 
 // Service implements rpc.RegionServiceServer. The zero value is ready for use.
 type Service struct {
