@@ -53,7 +53,8 @@ type handler struct {
 	feeds              *feed.Hub
 	eventStreams       *limiter
 	largePages         *memoryBudget
-	scenarioBytes      *semaphore.Weighted
+	smallScenarios     *limiter
+	largeScenarioBytes *semaphore.Weighted
 	// sharedSpecs has the spec of each run's latest waiting read, by UID.
 	sharedSpecs *lru.Cache[uint64, *pb.RunSpec]
 	// runsWithRooms has the UIDs of the runs in whose maps a room has appeared.
@@ -68,8 +69,9 @@ func NewHandler(config Config) http.Handler {
 		lookups:     newMemoryBudget("large records, id lists and live maps", lookupBudgetBytes),
 		submissions: newLimiter("submissions", maxSubmissionCount),
 		feeds:       feed.NewHub(config.Cluster), eventStreams: newLimiter("streams", maxViewerCount),
-		largePages:    newMemoryBudget("large records in streams", largePageBudgetBytes),
-		scenarioBytes: semaphore.NewWeighted(scenarioBudgetBytes),
+		largePages:         newMemoryBudget("large records in streams", largePageBudgetBytes),
+		smallScenarios:     newLimiter("submissions in JSON", maxSmallScenarioCount),
+		largeScenarioBytes: semaphore.NewWeighted(api.MaxScenarioBytes),
 	}
 	handler.sharedSpecs, _ = lru.New[uint64, *pb.RunSpec](maxSharedSpecCount) // fails only for a size below 1
 	handler.runsWithRooms, _ = lru.New[uint64, struct{}](maxSharedSpecCount)

@@ -2,8 +2,10 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"mime"
 	"net/http"
 
@@ -22,11 +24,12 @@ type ScenarioRequest struct {
 	AllowModelChange, MustBeNew bool
 }
 
+// Scenarios up to this size are limited by their number, and the larger ones by their total size. So no small one waits
+// for a large one.
 const (
-	// scenarioBudgetBytes admits one scenario of the maximum size beside small ones.
-	scenarioBudgetBytes = api.MaxScenarioBytes + api.MaxScenarioBytes/4
-	// minScenarioBytes is charged for a small scenario, which may generate agents.
-	minScenarioBytes = 4 << 20
+	maxSmallScenarioBytes = 4 << 20
+	// Each also takes one of maxSubmissionCount, so a burst of small ones leaves some to the commands.
+	maxSmallScenarioCount = maxSubmissionCount / 2
 )
 
 var errScenarioTooLarge = newError(api.CodeInvalidArgument,
@@ -39,37 +42,53 @@ func hasJSONBody(request *http.Request) bool {
 
 // serveScenario answers with the run's status.
 func (handler *handler) serveScenario(writer http.ResponseWriter, request *http.Request) (err error) {
-	ctx, submitted := request.Context(), ScenarioRequest{RunID: request.PathValue("run")}
+	submitted := ScenarioRequest{RunID: request.PathValue("run")}
 	if submitted.AllowModelChange, err = parseBoolParameter(request, "allow_model_change"); err != nil {
 		return err
 	}
 	if submitted.MustBeNew, err = parseBoolParameter(request, "new"); err != nil {
 		return err
 	}
-	reservedBytes := max(request.ContentLength, minScenarioBytes)
-	if request.ContentLength < 0 {
-		reservedBytes = api.MaxScenarioBytes
-	} else if request.ContentLength > api.MaxScenarioBytes {
+	if request.ContentLength > api.MaxScenarioBytes {
 		return errScenarioTooLarge
 	}
-	if err := handler.scenarioBytes.Acquire(ctx, reservedBytes); err != nil {
+	var content bytes.Buffer
+	body := deadlineReader{request.Body, http.NewResponseController(writer)}
+	// serveUpTo leaves the request unanswered if the body exceeds maxBytes.
+	serveUpTo := func(maxBytes int) error {
+		content.Grow(int(max(request.ContentLength, 0)) + bytes.MinRead)
+		if _, err := content.ReadFrom(io.LimitReader(body, int64(maxBytes+1-content.Len()))); err != nil {
+			return err
+		}
+		if content.Len() > maxBytes {
+			return errScenarioTooLarge
+		}
+		submitted.Content = content.Bytes()
+		return handler.submitScenario(writer, request, submitted)
+	}
+	if request.ContentLength <= maxSmallScenarioBytes { // or unknown
+		err := handler.smallScenarios.runLimited(request, func() error { return serveUpTo(maxSmallScenarioBytes) })
+		if !errors.Is(err, errScenarioTooLarge) {
+			return err
+		}
+	}
+	reservedBytes := cmp.Or(max(request.ContentLength, 0), api.MaxScenarioBytes)
+	if err := handler.largeScenarioBytes.Acquire(request.Context(), reservedBytes); err != nil {
 		return err
 	}
-	defer handler.scenarioBytes.Release(reservedBytes)
-	content := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
-	body := http.MaxBytesReader(writer, request.Body, api.MaxScenarioBytes)
-	_, err = content.ReadFrom(deadlineReader{body, http.NewResponseController(writer)})
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return errScenarioTooLarge
-	} else if err != nil {
-		return err
-	}
+	defer handler.largeScenarioBytes.Release(reservedBytes)
+	return serveUpTo(api.MaxScenarioBytes)
+}
+
+func (handler *handler) submitScenario(
+	writer http.ResponseWriter, request *http.Request, submitted ScenarioRequest,
+) error {
+	ctx := request.Context()
 	if transport.HasClientDisconnected(ctx) {
 		return errClientDisconnected
 	}
-	submitted.Content = content.Bytes()
 	var result *api.Submission
-	err = runWithInterimResponses(writer, request, nil, func() (err error) {
+	err := runWithInterimResponses(writer, request, nil, func() (err error) {
 		result, err = handler.SubmitScenario(ctx, submitted)
 		return err
 	})

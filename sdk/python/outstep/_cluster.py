@@ -11,7 +11,7 @@ import threading
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 
 from outstep_service import StepFunction
 from outstep_service._codec import encode_json
@@ -103,6 +103,11 @@ class Cluster:
             return self._processes.dashboard_url
         return self._connection.run_command("dashboard").stdout.decode().strip()
 
+    def create_token(self, role: Literal["read", "input", "write"]) -> str:
+        """Return a new access token, as `outstep token create` does."""
+        result = self._connection.run_command("token", "create", f"--role={role}")
+        return result.stdout.decode().strip()
+
     def submit(
         self,
         scenario: Mapping[str, Any] | str | os.PathLike[str],
@@ -155,7 +160,9 @@ class Cluster:
         with self._lock:
             service = self._service = self._service or StepService(self._service_host)
         previous = service.steps.get(run.id)
-        version = previous[1] if previous and previous[0] is step else FunctionVersion(step)
+        # The runs of a sweep share one version, which a cache that their steps fill cannot change.
+        versions = (version for served, version in list(service.steps.values()) if served == step)
+        version = next(versions, None) or FunctionVersion(step)
         saved_versions: list[str] = []
         with contextlib.suppress(OutstepError):  # the run is new, or submit reports the failure
             saved_versions = run.get_status()["service_versions"]

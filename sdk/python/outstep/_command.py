@@ -87,7 +87,8 @@ class Connection:
                 process.kill()
 
     def _build_command(self, arguments: Sequence[str]) -> list[str]:
-        return [find_executable(), arguments[0], *self.flags, *arguments[1:]]
+        end = arguments.index("--") if "--" in arguments else len(arguments)
+        return [find_executable(), *arguments[:end], *self.flags, *arguments[end:]]
 
 
 def check_exit(process: "subprocess.Popen[bytes]", stderr: IO[bytes]) -> None:

@@ -1,14 +1,17 @@
 """The service version of a step function that may have no source file, as in a notebook."""
 
+import argparse
 import contextlib
 import dis
 import functools
 import hashlib
 import inspect
+import re
+import string
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from types import CellType, CodeType, FunctionType, MethodType, ModuleType
+from types import CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 
 from outstep_service._version import _is_library
 
@@ -84,8 +87,12 @@ class _Walker:
             self._add_values(value.tolist())
         elif library == "pandas" and hasattr(value, "to_csv"):
             self._add_values(value.to_csv())
-        elif library == "pathlib":
+        elif library in ("datetime", "decimal", "fractions", "pathlib", "uuid"):
             self._add_values(str(value))
+        elif isinstance(value, re.Pattern):
+            self._add_values(value.pattern, value.flags)
+        elif isinstance(value, (argparse.Namespace, SimpleNamespace, string.Template)):
+            self._add_values(vars(value))
         elif _is_own_module(type(value).__module__):
             members = inspect.getmembers(type(value), inspect.ismemberdescriptor)
             slots = [getattr(value, name, None) for name, _ in members]

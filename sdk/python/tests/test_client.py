@@ -74,7 +74,7 @@ def test_a_connected_client_streams_a_run_and_needs_partial_to_read_it(cluster, 
     path.write_text(f"{TOWN | {'agents': {'file': 'missing.csv'}}}")
     with pytest.raises(outstep.OutstepError, match="token"):
         outstep.connect(cluster.servers, "wrong")
-    with outstep.connect(cluster.servers, cluster.token) as connected:
+    with outstep.connect(cluster.servers, cluster.create_token("write")) as connected:
         run = connected.submit(path, agents=AGENTS, step=step, overrides={"params.code": "007"})
         steps = run.stream_steps(first_step=1, fields=["x", "public"], box=(0, 0, 2, 0))
         assert next(steps) == [{"x": 1, "public": {"code": "007"}}]
@@ -115,6 +115,19 @@ def test_a_new_session_continues_a_run_only_with_the_same_function(tmp_path, cap
         second.wait(submit(second, 3, move_east))
         assert second.get_run("town").get_status()["usage"]["calls"] == 6
     assert capsys.readouterr().err == "town: The setting steps changed from 1 to 3.\n"
+
+
+def test_a_cache_that_earlier_runs_fill_does_not_change_the_version(cluster):
+    cache: dict[int, int] = {}
+
+    def step(request):
+        return {"output": cache.setdefault(request["step"], 1)}
+
+    versions = []
+    for _ in range(2):
+        cluster.wait(run := cluster.submit(TOWN, agents=AGENTS, step=step))
+        versions += run.get_status()["service_versions"]
+    assert len(versions) == 2 and versions[0] == versions[1]
 
 
 def test_reassigning_a_variable_of_a_running_step_pauses_the_run(cluster):

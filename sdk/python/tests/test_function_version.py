@@ -6,7 +6,8 @@ import pytest
 from outstep._function_version import FunctionVersion
 
 CELL = """
-import dataclasses, functools, math, threading
+import dataclasses, datetime, functools, math, string, threading
+PROMPT, START = string.Template("Hello, $name"), datetime.date(2030, 1, 1)
 TAX, ROOMS, PRICES, UNUSED = 0.1, {"hall", "park", "pier"}, {"bread": [2]}, 5
 lock, client = threading.Lock(), None
 
@@ -24,6 +25,7 @@ def compute(request, market, bonus=7):
     global client
     client = client or object()
     rooms = [room for room in sorted(ROOMS) if room in {"hall", "park"} and TAX]
+    assert PROMPT and START
     with lock:
         return {"output": [math.sqrt(get_price("bread")), market.get_fee(), rooms, bonus]}
 
@@ -43,6 +45,8 @@ def run_cell(source):
         ("0.1", "0.2"),
         ('"pier"', '"dock"'),
         ("[2]", "[3]"),
+        ("Hello", "Hi"),
+        ("2030", "2031"),
         ("fee * 2", "fee * 3"),
         ("return 10", "return 11"),
         ("[0] + 1", "[0] - 1"),
