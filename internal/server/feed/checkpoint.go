@@ -27,12 +27,23 @@ func ParseCheckpoint(text string) (checkpoint Checkpoint, err error) {
 	return checkpoint, err
 }
 
+// IncludeStep records that the viewer has received step. Without a history id, a rollback then shows only until
+// the run has saved that step again.
+func (checkpoint *Checkpoint) IncludeStep(step world.Step) {
+	if checkpoint.historyID == "" {
+		checkpoint.completeStep = step
+	}
+}
+
 func (checkpoint Checkpoint) String() string {
 	return fmt.Sprintf("%d-%s", checkpoint.completeStep, checkpoint.historyID)
 }
 
 // checkSameHistory detects a rollback of all shards, which leaves them consistent and needs no rewind.
 func (hub *Hub) checkSameHistory(ctx context.Context, previous Checkpoint, current *progress) (err error) {
+	if current.completeStep < previous.completeStep {
+		return errRolledBack
+	}
 	if previous.historyID == "" {
 		return nil
 	}
@@ -42,7 +53,7 @@ func (hub *Hub) checkSameHistory(ctx context.Context, previous Checkpoint, curre
 			return err
 		}
 	}
-	if current.completeStep < previous.completeStep || !api.IsSameHistory(historyID, previous.historyID) {
+	if !api.IsSameHistory(historyID, previous.historyID) {
 		return errRolledBack
 	}
 	return nil

@@ -78,6 +78,10 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	selection := feed.Selection{
 		FirstStep: firstStep, Omitted: projection.FindUnusedParts(fields), Checkpoint: checkpoint,
 	}
+	if request.Header.Get("Last-Event-ID") != "" && parameters.Get("rewind_id") != "" && !parameters.Has("agent") &&
+		run.IsActive() {
+		selection.Checkpoint.IncludeStep(firstStep - 1)
+	}
 	var isPastAgent bool
 	if parameters.Has("agent") {
 		if isPastAgent, err = handler.selectAgent(ctx, run, parameters.Get("agent"), &selection); err != nil {

@@ -174,6 +174,8 @@ func TestAViewerCannotContinueInAHistoryThatReplacedItsOwn(t *testing.T) {
 			return new(viewer).start(t, handler, "checkpoint="+checkpoint, "Last-Event-ID", "5")
 		}
 		require.Contains(t, continueStream().getEvents(), "id: 6\n")
+		ahead := new(viewer).start(t, handler, "rewind_id=0000000000000000", "Last-Event-ID", "7")
+		require.Contains(t, ahead.getEvents(), "lost steps in a rollback")
 		for shard := range node.State.Generations {
 			node.State.Generations[shard].Store(9)
 		}
