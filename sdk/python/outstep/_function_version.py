@@ -1,22 +1,26 @@
 """The service version of a step function that may have no source file, as in a notebook."""
 
-import argparse
 import contextlib
+import copyreg
 import dis
 import functools
 import hashlib
 import inspect
-import re
-import string
 import sys
 import threading
-from collections.abc import Callable, Iterator
-from types import CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from collections import ChainMap, defaultdict
+from collections.abc import Callable, Iterator, MutableMapping
+from types import CellType, CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
 
 from outstep_service._version import _is_library
 
 _SCALAR_TYPES = (type(None), bool, int, float, complex, str, bytes, range)
 _UNBOUND = object()
+# The objects of the other modules hold a process's state, such as connections and its environment.
+_DATA_MODULES = sys.stdlib_module_names - {
+    *("asyncio", "concurrent", "contextvars", "http", "logging", "multiprocessing", "os"),
+    *("queue", "socket", "ssl", "subprocess", "threading", "unittest", "urllib", "weakref"),
+}
 
 
 def _is_own_module(name: str | None) -> bool:
@@ -38,6 +42,16 @@ def _read_cell(cell: CellType) -> object:
     return _UNBOUND
 
 
+def _reduce_object(value: object) -> object:
+    """Return the parts from which pickle would rebuild `value`, or None as for a lock."""
+    try:
+        reducer = copyreg.dispatch_table.get(type(value))
+        parts = reducer(value) if reducer else value.__reduce_ex__(4)
+        return [list(part) if isinstance(part, Iterator) else part for part in parts]
+    except Exception:
+        return None
+
+
 class _Walker:
     """Hashes the code and the data that a function reaches through the user's own modules."""
 
@@ -45,13 +59,15 @@ class _Walker:
         self.digest = hashlib.sha256()
         # Each variable that was read, as a function that reads it again, and its value.
         self.bindings: list[tuple[Callable[[], object], object]] = []
-        self._visited: dict[int, tuple[int, object]] = {}
+        self._visited: MutableMapping[int, tuple[int, object]] = {}
 
     def add_value(self, value: object) -> None:
         value_type = type(value)
         self._add_text(value_type.__qualname__)
         if isinstance(value, _SCALAR_TYPES):
-            return self._add_text(repr(value))
+            self._add_text(repr(value))
+            if not _is_own_module(value_type.__module__):
+                return None
         if isinstance(value, (tuple, frozenset)):  # equal ones may or may not be one object
             return self._add_contents(value)
         if id(value) in self._visited:
@@ -61,52 +77,53 @@ class _Walker:
 
     def _add_contents(self, value: object) -> None:
         library = type(value).__module__.partition(".")[0]
+        if _is_own_module(type(value).__module__):
+            members = inspect.getmembers(type(value), inspect.ismemberdescriptor)
+            slots = [getattr(value, name, None) for name, _ in members]
+            self._add_values(type(value), getattr(value, "__dict__", None), *slots)
         if isinstance(value, (set, frozenset)):
-            scalars = [item for item in list(value) if isinstance(item, (*_SCALAR_TYPES, tuple))]
-            self._add_values(len(value), *sorted(map(repr, scalars)))
+            self._add_values(*sorted(map(self._hash_element, list(value))))
         elif isinstance(value, (list, tuple)):
             self._add_values(*value)
-        elif isinstance(value, dict):
+        elif isinstance(value, (dict, MappingProxyType)):
             self._add_values(*list(value.items()))
+            self._add_values(value.default_factory if isinstance(value, defaultdict) else None)
         elif isinstance(value, CodeType):  # without its file name and line numbers
             self._add_values(value.co_code, value.co_names, value.co_varnames, value.co_consts)
         elif isinstance(value, FunctionType):
             self._add_function(value)
         elif isinstance(value, MethodType):
             self._add_values(value.__func__, value.__self__)
-        elif isinstance(value, functools.partial):
-            self._add_values(value.func, value.args, value.keywords)
+        elif isinstance(value, (staticmethod, classmethod)):
+            self._add_values(value.__func__)
         elif isinstance(value, property):
             self._add_values(value.fget)
         elif isinstance(value, type) and _is_own_module(value.__module__):
             members = [item for item in vars(value).items() if item[0] != "__firstlineno__"]
             self._add_values(value.__bases__, *members)
-        elif isinstance(value, (type, ModuleType)) or inspect.isbuiltin(value):
+        elif isinstance(value, (type, ModuleType)):
             self._add_values(value.__name__)
         elif library == "numpy" and hasattr(value, "tolist"):
             self._add_values(value.tolist())
         elif library == "pandas" and hasattr(value, "to_csv"):
             self._add_values(value.to_csv())
-        elif library in ("datetime", "decimal", "fractions", "pathlib", "uuid"):
-            self._add_values(str(value))
-        elif isinstance(value, re.Pattern):
-            self._add_values(value.pattern, value.flags)
-        elif isinstance(value, (argparse.Namespace, SimpleNamespace, string.Template)):
-            self._add_values(vars(value))
-        elif _is_own_module(type(value).__module__):
-            members = inspect.getmembers(type(value), inspect.ismemberdescriptor)
-            slots = [getattr(value, name, None) for name, _ in members]
-            self._add_values(type(value), getattr(value, "__dict__", None), *slots)
-        else:  # as from functools.cache or staticmethod
+        else:  # functools.cache and most other decorators keep the function in this attribute
             self._add_values(inspect.getattr_static(value, "__wrapped__", None))
-            if isinstance(value, (staticmethod, classmethod)):
-                self._add_values(value.__func__)
+            if library in _DATA_MODULES:
+                self._add_values(_reduce_object(value))
+
+    def _hash_element(self, element: object) -> str:
+        """The result does not depend on the order in which a set's elements are visited."""
+        walker = _Walker()
+        walker.bindings, walker._visited = self.bindings, ChainMap({}, self._visited)
+        walker.add_value(element)
+        return walker.digest.hexdigest()
 
     def _add_function(self, function: FunctionType) -> None:
         if not _is_own_module(function.__globals__.get("__name__")):
             return self._add_values(function.__qualname__, getattr(function, "__wrapped__", None))
         code = function.__code__
-        self._add_values(code, function.__defaults__, function.__kwdefaults__)
+        self._add_values(code, function.__defaults__, function.__kwdefaults__, vars(function))
         names: dict[str, list[str]] = {}
         for part in _walk_code(code):
             for instruction in dis.get_instructions(part):

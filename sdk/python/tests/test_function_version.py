@@ -1,3 +1,4 @@
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -82,3 +83,30 @@ def test_every_interpreter_computes_the_same_version():
         for seed in "123"
     }
     assert len(values) == 1
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "types.SimpleNamespace(rate=N)",
+        "types.MappingProxyType({1: N})",
+        "'{}N'.format",
+        "{1: N}.get",
+        "re.compile('N')",
+        "decimal.Decimal(N)",
+        "datetime.timedelta(N)",
+        "collections.deque([N])",
+        "collections.defaultdict(lambda: N)",
+        "functools.cached_property(lambda self: N)",
+        "operator.itemgetter(N)",
+        "{frozenset([N]), datetime.date(2030, 1, N)}",
+        "enum.IntEnum('Level', {'HIGH': N}).HIGH",
+        "type('Table', (dict,), {'get_rate': lambda self: N})()",
+        "(function := lambda: 0, setattr(function, 'rate', N))",
+    ],
+)
+def test_the_objects_of_the_standard_library_count_by_value(expression):
+    imports = "import collections, datetime, decimal, enum, functools, operator, re, types"
+    source = f"{imports}\nVALUE = {expression}\nstep = lambda request: VALUE"
+    first, equal, other = (run_cell(re.sub(r"N\b", digit, source))[1] for digit in "112")
+    assert first.get_value() == equal.get_value() != other.get_value()
