@@ -1,5 +1,7 @@
 # Repairing corrupt replicas
 
+[Digests](digests.md) have since replaced the comparison of replicas that this entry describes.
+
 ## The problem
 
 One bit flipped in a leader's blob file, followed by a routine replacement of the servers, destroyed saved steps. A checkpoint's checksum was

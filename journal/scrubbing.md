@@ -1,5 +1,7 @@
 # Scrubbing
 
+[Digests](digests.md) have since replaced the comparison of replicas that this entry describes.
+
 ## The problem
 
 At eff135c, damage was found only by the read that hit it, and most of a finished step is never read again. An independent check flipped

@@ -54,6 +54,8 @@ var corruptionCases = []targetedFault{
 	{fault{"random_bit_flips", injectRandomBitFlips, withFaultyDisks}, listPlazas(varyingModel, threeOnThree)},
 	{fault{"divergent_replica", divergeReplica, withSlowRun}, listPlazas(varyingModel, oneOnThree)},
 	{fault{"divergent_majority", divergeMajority, withSlowRun}, listPlazas(varyingModel, oneOnThree)},
+	{fault{"missing_record_then_new_servers", moveFromIncompleteReplicas, withSlowRunAndMoves},
+		listPlazas(varyingModel, oneOnThree)},
 	{fault{"divergent_copy", copyAmongWrongReplicas, withSlowRunAndMoves}, listPlazas(varyingModel, oneOnThree)},
 }
 
@@ -327,17 +329,18 @@ func openStoppedStore(h *harness, server *cluster.Process) *pebble.DB {
 
 // requireStoredLatency does not rely on the product's own checks.
 func (h *harness) requireStoredLatency(expected time.Duration) {
+	servers := h.GetActiveServers()
 	h.recordOutageUntilProgress(func() {
-		for _, server := range h.Servers {
+		for _, server := range servers {
 			server.Terminate()
 		}
-		for _, server := range h.Servers {
+		for _, server := range servers {
 			database := openStoppedStore(h, server)
 			_, record := readFirstCall(h, database)
 			require.NoError(h.t, database.Close())
 			require.Equal(h.t, expected, record.Latency, "the record of %s", server.Name)
 		}
-		startProcesses(h.Servers...)
+		startProcesses(servers...)
 	})
 }
 
@@ -380,6 +383,29 @@ func copyAmongWrongReplicas(h *harness) {
 	followers, latency := changeFollowers(h)
 	h.WaitUntilReady()
 	replaceDisks(h, followers[0])
+	h.requireRepair()
+	h.requireStoredLatency(latency)
+}
+
+// moveFromIncompleteReplicas moves every replica while most of the possible sources lack a record.
+func moveFromIncompleteReplicas(h *harness) {
+	h.flushStores() // This also truncates the logs.
+	leader, followers := h.FindReplicas(0)
+	incomplete := []*cluster.Process{leader, followers[0]}
+	var latency time.Duration
+	h.hasChangedRecord = true
+	h.recordOutageUntilProgress(func() {
+		for _, server := range incomplete {
+			server.Terminate()
+			database := openStoppedStore(h, server)
+			key, record := readFirstCall(h, database)
+			latency = record.Latency
+			require.NoError(h.t, cmp.Or(database.Delete(key, pebble.NoSync), database.Flush(), database.Close()))
+		}
+		startProcesses(incomplete...)
+	})
+	h.WaitUntilReady()
+	moveToNewServers(h)
 	h.requireRepair()
 	h.requireStoredLatency(latency)
 }
