@@ -62,6 +62,10 @@ I rejected rebuilding a minority: the fourth release could leave two copies of o
 The price is that an operator must resolve corruption that dates from before the upgrade. The pass runs in the background, because a store of
 500 GB would otherwise keep every server down for as long as it takes to read, and could not be repaired on the way.
 
+My first version took the digests of messages from the index, and verified no read ahead of the pass. A tester showed the result: an old replica
+that lacked messages served empty inboxes, and a fork through it lost them for good, which the fourth release had prevented. Those digests now
+come from the senders' records, so the replica repairs itself, and a read ahead of the pass derives them on demand.
+
 ## Backups
 
 A backup needed no new format. Its scan now verifies what it reads, and the file's own checksums and its cut verify the rest.
@@ -104,7 +108,7 @@ The verification uses one core. The third release was healthy sooner because it 
 - Until a scrub has compared the run's total, an inbox read omits the messages of a bucket that has lost its digest too.
 - A replica that applies the log wrongly, as after a bit flip in memory before the hash, has matching digests. The comparison of replicas would
   have found that. The simulation still compares replicas key by key, which guards against a nondeterministic `Apply`.
-- Until the migration has reached them, reads of old data are not verified.
-- A table that no replica can supply whole is still not refilled in part. The digests would now show what is missing, but replacing its range
-  would also drop the intact keys of overlapping tables, which Pebble cannot read around the damage.
+- A record or carried message that was wrong before the upgrade is served until the operator resolves the conflict. It is a known issue.
+- A table with a block that no replica can read is still not repaired elsewhere, and its shard cannot move. Replacing a part of its range would
+  drop the readable keys around that block. A table that is lost whole has none, so it is now refilled as far as the peers reach.
 - The first read of a step that a rewind has discarded before reads all its records, even for a failover that needs only summaries.

@@ -42,7 +42,8 @@ func TestOlderDataIsHealthyOnlyOnceAllReplicasAgreeOnIt(t *testing.T) {
 	require.NoError(t, err)
 	iterator, err := database.NewIter(nil)
 	require.NoError(t, err)
-	require.True(t, iterator.SeekGE([]byte("u")), "the store has no message")
+	require.True(t, iterator.SeekGE([]byte("j")), "the store is empty")
+	require.EqualValues(t, 'j', iterator.Key()[0], "the store has no carried message")
 	require.NoError(t, errors.Join(
 		database.Delete(iterator.Key(), pebble.NoSync), iterator.Close(), database.Flush(), database.Close()))
 

@@ -92,8 +92,10 @@ func TestRepair_LostTableIsRefilledAsFarAsALaggingReplicaHasIt(t *testing.T) {
 		}
 	}
 	c.start(1, 2, 3)
-	require.Eventually(knownbug.ExpectFailure(t), func() bool { return c.isReadable(1, 0, 34) },
-		5*time.Second, 50*time.Millisecond)
+	c.waitUntilReadable(1, 0, 34)
+	c.waitUntilReadable(2, 0, 34)
+	require.False(t, c.isReadable(1, 35, 38))
+	c.waitUntilDamaged(1)
 }
 
 func TestRepair_ShardWithALostRecordReplacesADisk(t *testing.T) {

@@ -45,6 +45,8 @@ type bucketReader struct {
 	omitsValues bool
 	// isSkipped, unless nil, excludes buckets.
 	isSkipped func(name []byte) bool
+	// onValue, unless nil, receives each key whose value is read and has a correct checksum.
+	onValue func(key, payload []byte) error
 }
 
 // useBucketReader reads the same state as snapshot, or if that is nil, a new one without the write buffer.
@@ -128,6 +130,9 @@ func (reader *bucketReader) readBucket(bucket *bucketState) error {
 		payload, err := readValue(content)
 		if isFileError(err) {
 			return err
+		}
+		if err == nil && reader.onValue != nil {
+			err = reader.onValue(content.Key(), payload)
 		}
 		bucket.computed = bucket.computed.add(hashEntry(content.Key(), payload))
 		bucket.valueErr = cmp.Or(bucket.valueErr, err)

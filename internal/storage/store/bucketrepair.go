@@ -45,13 +45,15 @@ func (s *salvager) repairValues(path string) error {
 		keys.End = makePrefixEnd(binary.BigEndian.AppendUint32(slices.Clone(start[:runKeyBytes]), lastStep))
 	}
 	mismatches, err := s.listMismatches(keys)
+	needsFlush := false
 	for _, mismatch := range mismatches {
 		if s.ctx.Err() != nil {
 			return mismatch
 		}
-		err = cmp.Or(err, s.repairBucket(getBucketName(makeContentKey(mismatch.key))))
+		bucketErr := s.repairBucket(getBucketName(makeContentKey(mismatch.key)))
+		err, needsFlush = cmp.Or(err, bucketErr), needsFlush || bucketErr == nil
 	}
-	if len(mismatches) == 0 {
+	if !needsFlush { // The futile attempts at a lost record must not fill the store with small tables.
 		return err
 	}
 	return cmp.Or(s.store.Flush(), err)

@@ -18,6 +18,7 @@ import (
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -359,14 +360,59 @@ func TestMigration_IsNotConfirmedOnAReplicaThatLackedAnyKey(t *testing.T) {
 	page, err := intact.ReadPage(&pb.PageRequest{Start: []byte{prefixHeader + 1}, End: finalCursor})
 	require.NoError(t, err)
 	sum := computeDigestSum(t, intact, 1)
-	for _, key := range slices.DeleteFunc(page.GetKeys(), func(key []byte) bool { return isDigestPrefix(key[0]) }) {
+	isDerived := func(key []byte) bool { return isDigestPrefix(key[0]) || key[0] == prefixMessage }
+	for _, key := range slices.DeleteFunc(page.GetKeys(), isDerived) {
 		store := openWithEveryPrefix(t)
 		removeDigests(t, store)
-		require.NoError(t, errors.Join(store.database.Delete(key, pebble.NoSync),
-			store.migratePart(pageBytes), store.migratePart(pageBytes)))
+		require.NoError(t, store.database.Delete(key, pebble.NoSync))
+		store.runDigestMigration()
 		require.NotEqual(t, sum.GetSum(), computeDigestSum(t, store, 1).GetSum(), "key %q", key)
 		applyCommands(t, store, &pb.Command{Kind: &pb.Command_ConfirmDigests{ConfirmDigests: sum}})
 		require.True(t, store.IsMigrating())
 		require.NoError(t, store.Close())
 	}
+}
+
+func TestMigration_ServesNoWrongListOfMessagesAndRepairsItFromTheRecords(t *testing.T) {
+	intact, discarded := openRewound(t)
+	request := &pb.ReadMessagesRequest{
+		Run: &pb.ShardRun{RunUid: uint64(testUID)}, Cursors: []*pb.MailboxKey{{}, {Recipient: 1}}, LastStep: 4,
+	}
+	expected, err := intact.ReadMessages(request)
+	require.NoError(t, err)
+	isMessage := func(entry pageEntry) bool { return entry.key[0] == prefixMessage }
+	entries := listRunEntries(t, intact)
+	message := entries[slices.IndexFunc(entries, isMessage)]
+	for name, inject := range map[string]func(*Store){
+		"missing":   func(store *Store) { require.NoError(t, store.database.Delete(message.key, pebble.NoSync)) },
+		"changed":   func(store *Store) { setEntry(t, store, pageEntry{message.key, []byte("77")}) },
+		"discarded": func(store *Store) { setEntry(t, store, discarded[slices.IndexFunc(discarded, isMessage)]) },
+	} {
+		store, _ := openRewound(t)
+		removeDigests(t, store)
+		actual, err := store.ReadMessages(request)
+		require.NoError(t, err)
+		requireEqualMessages(t, expected, actual)
+		inject(store)
+		for isIncomplete := true; isIncomplete; require.NoError(t, store.migratePart(1)) {
+			isIncomplete = store.GetDigestReport().GetIsIncomplete()
+			_, err = store.ReadMessages(request)
+			require.ErrorIs(t, err, datadir.ErrCorrupt, name)
+		}
+		require.NoError(t, store.Repair(t.Context(), nil), name)
+		require.Equal(t, entries, listRunEntries(t, store), name)
+		require.NoError(t, verifyContent(store), name)
+	}
+}
+
+func TestMigration_ServesNoRecordThatHadChangedBeforeIt(t *testing.T) {
+	store, step := openWithMessages(t), world.AgentStep{Step: 1}
+	key := appendRecordKey(nil, prefixRecord, 1, step)
+	value := readStoredValue(t, store, key)[valueHeaderBytes:]
+	value[len(value)/2] ^= 1
+	removeDigests(t, store)
+	require.NoError(t, store.database.Set(key, value, pebble.NoSync))
+	store.runDigestMigration()
+	_, err := store.GetRecord(1, step)
+	require.Error(knownbug.ExpectFailure(t), err)
 }

@@ -8,17 +8,19 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
+	"outstep/internal/world"
 )
 
 // The log of data from before format 5 is gone, so each replica computes those digests from its own content:
 //
 //  1. It passes over its buckets in the background. Each batch has the new cursor in its header and changes only
 //     digests, so a power loss repeats a part of the pass and nothing else. Apply maintains all digests meanwhile, and
-//     the pass overwrites those that it reaches later.
+//     the pass overwrites those that it reaches later. The digests of messages come from the senders' records.
 //  2. Such a digest would cover an error of the content too. So the leader has all replicas sum their digests at one
 //     entry of the log, and confirms the sum if all voters agree. Until then, the replica counts as unverified.
 
@@ -38,6 +40,8 @@ type digestMigration struct {
 	state atomic.Pointer[pb.DigestMigration]
 	// sum is the latest one that is computed, or nil.
 	sum atomic.Pointer[pb.DigestSum]
+	// mailboxes caches the results of deriveMailboxes.
+	mailboxes *lru.Cache[historyStep, digestTable]
 }
 
 func getDigestMigration(header *pb.StoreHeader) *pb.DigestMigration {
@@ -102,16 +106,26 @@ func (store *Store) migratePart(maxBytes int64) error {
 		defer batch.Close()
 		ranges := listContentRanges(getHigherKey(header.GetDigestMigration().GetCursor(), []byte{prefixHeader}))
 		header.DigestMigration = &pb.DigestMigration{Cursor: finalCursor}
+		mailboxes, mismatches := digestTable{}, []error(nil)
 		migrateBucket := func(bucket *bucketState) error {
-			// A total is computed from the digests of earlier batches.
-			if maxBytes <= 0 || bucket.name[0] == prefixTotal && ranges[0].Start[0] != prefixTotal {
+			switch prefix, firstPrefix := bucket.name[0], ranges[0].Start[0]; {
+			case firstPrefix < prefixMessage && prefix >= prefixMessage: // They need the digests of earlier batches.
+				header.DigestMigration.Cursor = []byte{prefixMessage}
+				return errLimitReached
+			case maxBytes <= 0:
 				header.DigestMigration.Cursor = bucket.name
 				return errLimitReached
 			}
-			maxBytes -= bucket.costBytes
-			return cmp.Or(bucket.valueErr, writeDigest(batch, makeDigestKey(bucket.name), bucket.computed))
+			if maxBytes -= bucket.costBytes; bucket.name[0] == prefixMessage {
+				bucket.hasDigest = true
+				mismatches = append(mismatches, bucket.getMismatch())
+				return nil
+			}
+			return cmp.Or(bucket.valueErr, mailboxes.flushDigests(batch),
+				writeDigest(batch, makeDigestKey(bucket.name), bucket.computed))
 		}
 		err := store.useBucketReader(nil, func(reader *bucketReader) (err error) {
+			reader.onValue = mailboxes.addSentMessages
 			for index := 0; index < len(ranges) && err == nil; index++ {
 				err = reader.visitBuckets(ranges[index], migrateBucket)
 			}
@@ -126,9 +140,76 @@ func (store *Store) migratePart(maxBytes int64) error {
 		if err == nil {
 			store.migration.state.Store(header.DigestMigration)
 			store.resetDigestCaches()
+			for _, mismatch := range mismatches {
+				_ = store.handleError(mismatch)
+			}
 		}
 		return err
 	})
+}
+
+// addSentMessages adds the messages of a record, and ignores any other key.
+func (table digestTable) addSentMessages(key, payload []byte) error {
+	if key[0] != prefixRecord || !isRecordKey(key) {
+		return nil
+	}
+	var record world.Record
+	if _, err := world.DecodeRecord(payload, &record); err != nil {
+		return newContentError(key, "the record with key %x: %v", key, err)
+	}
+	table.addMessages(decodeTrailingUID(key[:runKeyBytes]), &record)
+	return nil
+}
+
+// cachedMailboxStepCount covers the steps that the inboxes of a few running runs read.
+const cachedMailboxStepCount = 128
+
+type historyStep struct {
+	history historyID
+	step    world.Step
+}
+
+// deriveMailboxes returns the digests of the messages that were sent at step, which every agent must have saved.
+func (store *Store) deriveMailboxes(run *run, step world.Step) (digestTable, error) {
+	key := historyStep{historyID{store.id, run.rewindGeneration, run.uid}, step}
+	if cached, exists := store.migration.mailboxes.Get(key); exists {
+		return cached, nil
+	}
+	table, records := digestTable{}, makeStepRange(prefixRecord, run.uid, step, step)
+	err := iterateRange(store.database, records, func(iterator *pebble.Iterator) error {
+		payload, err := readValue(iterator)
+		return cmp.Or(err, table.addSentMessages(iterator.Key(), payload))
+	})
+	if err == nil {
+		store.migration.mailboxes.Add(key, table)
+	}
+	return table, err
+}
+
+// verifyByRecords stands for the digests of the messages to recipient in ranges, until the migration has them.
+func (reader *messageReader) verifyByRecords(
+	snapshot *pebble.Iterator, recipient world.AgentIndex, first, last world.Step, ranges []pebble.KeyRange,
+) error {
+	run, actual := reader.run, map[world.Step]digest{}
+	err := reader.store.useBucketReader(snapshot, func(buckets *bucketReader) (err error) {
+		for _, keys := range ranges {
+			err = cmp.Or(err, buckets.visitBuckets(keys, func(bucket *bucketState) error {
+				actual[decodeStep(bucket.name[mailboxStepBytes-stepKeyBytes:])] = bucket.computed
+				return bucket.valueErr
+			}))
+		}
+		return err
+	})
+	for step := first; step <= last && err == nil; step++ {
+		if reader.mailboxes[step] == nil { // One request may cover more steps than the cache.
+			reader.mailboxes[step], err = reader.store.deriveMailboxes(run, step)
+		}
+		if err == nil && actual[step] != reader.mailboxes[step][bucketID{run.uid, step, recipient}] {
+			err = newContentError(makeMailboxStart(prefixMessage, run.uid, recipient, step),
+				"the messages of step %d in run %s differ from their senders' records", step, run.uid)
+		}
+	}
+	return err
 }
 
 // startDigestSum returns once it has a snapshot, so that the sum does not delay Apply.

@@ -51,9 +51,14 @@ func (table digestTable) addRecord(uid world.RunUID, record *world.Record, encod
 	if entry := buildLifeEntry(uid, record); entry.key != nil {
 		table.addDigest(bucketID{uid, record.Step, lifeBucket}, hashEntry(entry.key, entry.value))
 	}
+	table.addMessages(uid, record)
+}
+
+func (table digestTable) addMessages(uid world.RunUID, record *world.Record) {
+	var buffer [messageKeyBytes]byte
 	message := world.MessageKey{AgentStep: record.AgentStep}
 	for recipient, body := range record.Send.All() {
-		key = appendMessageKey(buffer[:0], prefixMessage, uid, mailboxKey{recipient, message})
+		key := appendMessageKey(buffer[:0], prefixMessage, uid, mailboxKey{recipient, message})
 		table.addDigest(bucketID{uid, record.Step, recipient}, hashEntry(key, body))
 		message.SendIndex++
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 	"outstep/test/fixtures/knownbug"
 )
@@ -36,4 +37,33 @@ func TestRepair_ContinuesAfterATableBlockThatNoReplicaCanRead(t *testing.T) {
 	require.ErrorContains(t, store.Repair(t.Context(), listPeers(peer)), "no reachable replica can supply")
 	_, err = scanRecords(store, 1, 100, 199)
 	require.NoError(knownbug.ExpectFailure(t), err)
+}
+
+func TestRepair_RefillsALostTableAsFarAsAPeerHasIt(t *testing.T) {
+	commands := []*pb.Command{
+		makeCreate(1, 2, 0, 99), makeSave(1, makeSteps(2, 0, 4, 1)...),
+		makeSave(1, append(makeSteps(2, 5, 8, 1), makeRecord(1, 9, 1))...), makeSave(1, makeRecord(0, 9, 1)),
+	}
+	store, lagging, current := openStore(t, makeStrictConfig(t)), openStore(t, makeStrictConfig(t)),
+		openStore(t, makeStrictConfig(t))
+	applyCommands(t, lagging, commands[:2]...)
+	applyCommands(t, current, commands...)
+	applyCommands(t, store, commands[:3]...)
+	require.NoError(t, compactAll(store))
+	files, err := store.listLiveFiles(store.database)
+	require.NoError(t, err)
+	lost := files[slices.IndexFunc(files, func(file *liveFile) bool { return file.ranges[0].Start[0] == prefixRecord })]
+	applyCommands(t, store, commands[3]) // Its table overlaps the lost one.
+	require.NoError(t, errors.Join(store.Close(), store.config.FS.Remove(lost.path)))
+	_ = store.config.FS.Remove(lost.path + datadir.CopySuffix)
+
+	store = openStore(t, store.config)
+	require.Error(t, store.Repair(t.Context(), nil))
+	require.ErrorContains(t, store.GetDamage(), lost.path, "the table is replaced by nothing")
+	require.ErrorContains(t, store.Repair(t.Context(), listPeers(lagging)), "no reachable replica can supply step 5")
+	_, err = scanRecords(store, 1, 0, 4)
+	require.NoError(t, err)
+	_, err = scanRecords(store, 1, 5, 5)
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
+	requireRepair(t, store, current)
 }

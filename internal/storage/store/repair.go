@@ -187,9 +187,26 @@ func (s *salvager) replaceRange(keys pebble.KeyRange) error {
 	if err := store.Flush(); err != nil {
 		return err
 	}
-	stager := &tableStager{store: store}
+	stager, source := &tableStager{store: store}, *s
 	defer stager.removeTables()
-	if err := cmp.Or(s.visitRange(keys, stager.addKey), stager.finishTable()); err != nil {
+	files, err := store.listLiveFiles(s.database)
+	files = slices.DeleteFunc(files, func(file *liveFile) bool {
+		return !slices.ContainsFunc(file.ranges, func(own pebble.KeyRange) bool {
+			return own.OverlapsKeyRange(bytes.Compare, keys)
+		})
+	})
+	var gap error
+	if err == nil && store.allowsGaps(files) {
+		source.onLostRecords = func(err error) { gap = cmp.Or(gap, err) }
+	}
+	err = cmp.Or(err, source.visitRange(keys, stager.addKey), stager.finishTable())
+	if len(stager.paths) == 0 { // Nothing is gained, and the operator may yet find the lost file.
+		err = cmp.Or(err, gap)
+	}
+	for index := 0; index < len(files) && gap != nil && err == nil; index++ {
+		err = store.keepFile(files[index].path)
+	}
+	if err != nil {
 		// Metadata is left out, since a peer can supply that only while the store applies nothing.
 		if lost, isLost := errors.AsType[lostSectionError](err); isLost && lost.section.run != nil {
 			store.lostKeys[string(lost.section.Start)] = struct{}{}
@@ -197,6 +214,21 @@ func (s *salvager) replaceRange(keys pebble.KeyRange) error {
 		return err
 	}
 	return s.exciseRange(keys, stager.paths)
+}
+
+// allowsGaps reports whether the range of some damaged tables may be replaced by a part of its records, given the files
+// that overlap it. If those tables are empty, no key there is readable, and the digests will show what stays missing.
+func (store *Store) allowsGaps(files []*liveFile) bool {
+	var damagedCount, emptyCount int
+	for _, file := range files {
+		if file.blobID == 0 && store.damage.getCause(file.path) != nil {
+			damagedCount++
+			if info, err := store.config.FS.Stat(file.path); err == nil && info.Size() == 0 {
+				emptyCount++
+			}
+		}
+	}
+	return emptyCount > 0 && emptyCount == damagedCount && !store.IsMigrating()
 }
 
 // exciseRange replaces the keys of a range with those of the staged tables.

@@ -30,6 +30,8 @@ type salvager struct {
 	sources []statemachine.PageReader
 	// requiresDigests is as in pb.PageRequest.
 	requiresDigests bool
+	// onLostRecords, unless nil, makes visitRange skip the rest of a run's records once no replica supplies one.
+	onLostRecords func(error)
 }
 
 func (store *Store) newSalvager(ctx context.Context, peers []statemachine.PageReader) *salvager {
@@ -94,7 +96,10 @@ func (s *salvager) visitRange(keys pebble.KeyRange, visit func(key, value []byte
 	for _, section := range sections {
 		for bytes.Compare(section.Start, section.End) < 0 {
 			page, err := s.readPage(section)
-			if err != nil {
+			if isUnreadable(err) && s.onLostRecords != nil && section.Start[0] == prefixRecord && s.ctx.Err() == nil {
+				s.onLostRecords(err)
+				break
+			} else if err != nil {
 				return err
 			}
 			for index, key := range page.GetKeys() {
