@@ -175,6 +175,13 @@ func (s *Simulation) drawFamily(t *task, record *world.Record) []byte {
 	return encoded
 }
 
+// followsRemoval reports whether the saved history removes the task's agent below its step. After a rollback, such a
+// result is discarded like one that fails its recheck, although a second rollback may bring its input back.
+func (t *task) followsRemoval() bool {
+	records := t.worker.history.getRecords(t.Run, t.oracleStep.Agent)
+	return isRemoved(records) && len(records) <= int(t.Step)
+}
+
 // decideNames polls as a worker does. A draining one gives the result up.
 func (t *task) decideNames() {
 	switch w := t.worker; {

@@ -156,7 +156,8 @@ func (w *worker) observeControls(controls *pb.CoordinatorMessage) {
 	for _, id := range controls.GetCanceledCallIds() {
 		if t := w.tasks[id]; t == nil {
 			fail("misdirected cancel: worker %d never received call %d", w.id, id)
-		} else if t.precedesRollback() && (w.getPartialRollbackTime() > 0 || t.isBeyondRestoredRun()) {
+		} else if t.precedesRollback() && (w.getPartialRollbackTime() > 0 || t.isBeyondRestoredRun() ||
+			t.followsRemoval()) {
 			t.isRepeatable = true
 		}
 	}
