@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -95,18 +94,25 @@ func buildDiffReport(ctx context.Context, a, b openRun, steps stepRange) (*diffR
 		return nil, err
 	}
 	var sides []rundiff.Run
+	compareRuns, hasBirths := rundiff.CompareRuns, a.HasBirths() || b.HasBirths()
+	if hasBirths {
+		compareRuns = rundiff.ComparePopulations
+	}
 	for _, run := range []openRun{a, b} {
 		ids, err := run.GetAgentIDs(ctx, run.RunReference)
-		if err = cmp.Or(refuseBirths(run.RunStatus, "diff"), err); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		scanSteps := func(ctx context.Context, first, last world.Step, visit func(*world.Record) error) error {
 			selection := api.Selection{FirstStep: first, LastStep: last, Omitted: api.Omission{Costs: true}}
+			if hasBirths {
+				return run.ScanRecords(ctx, run.RunReference, selection, visit)
+			}
 			return run.ScanSteps(ctx, run.RunReference, selection, visit)
 		}
 		sides = append(sides, rundiff.Run{IDs: ids, FirstStep: run.FirstStep, ScanSteps: scanSteps})
 	}
-	result, err := rundiff.CompareRuns(ctx, sides[0], sides[1], firstStep, lastStep)
+	result, err := compareRuns(ctx, sides[0], sides[1], firstStep, lastStep)
 	return &diffReport{describeComparedRun(a.RunStatus), describeComparedRun(b.RunStatus), result}, err
 }
 

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -35,8 +34,11 @@ func readInput(
 		run: run, rules: spec.GetRules(), stateStep: step - 1,
 		request: world.Request{Run: run.ID, Seed: spec.GetSeed(), Step: step, Params: spec.FindParams(step)},
 	}
+	if spec.HasBirths() {
+		return &reader.request, reader.readWithBirths(ctx, agentID)
+	}
 	reader.ids, err = run.GetAgentIDs(ctx, run.RunReference)
-	if err = cmp.Or(refuseBirths(run.RunStatus, "input"), err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	reader.agent, err = findAgent(reader.ids, agentID)

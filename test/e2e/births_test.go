@@ -313,6 +313,39 @@ func TestRunWithBirthsContinuesFromABackupWithAnotherShardCount(t *testing.T) {
 	}
 }
 
+func TestInputAndDiffOfRunsWithBirths(t *testing.T) {
+	t.Parallel()
+	model := startModel(t, func(call *call) {
+		isVariant := strings.Contains(call.body, `"params":2`)
+		switch step, id := call.Step, call.Agent.ID; {
+		case id == "ada" && step <= 2:
+			call.sendResponse(http.StatusOK,
+				`{"spawn":[{"private":[1,"\u00e9"],"follows":["bo"]}],"send":[{"to":"bo"}]}`)
+		case id == "bo" && step == 3:
+			call.sendResponse(http.StatusOK, fmt.Sprintf(`{"remove":%t,"spawn":%s}`, isVariant,
+				map[bool]string{false: "[{}]", true: "[]"}[isVariant]))
+		default:
+			respondIdle(call)
+		}
+	})
+	path := editScenario(t, model.writeScenario(t, 7, `{"id":"ada","x":0,"y":0}`, `{"id":"bo","x":90,"y":0}`),
+		"radius: 10", scriptedBirthSettings)
+	a := getSharedCluster(t, 3).submitRun(t, path, "--set", "params=1")
+	a.runCommand("wait")
+	for _, call := range model.getCalls() {
+		require.Equal(t, call.body, strings.TrimSpace(a.runCommand("input", call.Agent.ID, fmt.Sprint(call.Step))))
+	}
+	b := a.cluster.submitRun(t, path, "--set", "params=2")
+	b.runCommand("wait")
+	b.startCommand("input", "bo", "4").requireExit(2, "was removed")
+	a.runCommand("diff", a.id)
+	report := a.startCommand("diff", b.id, "--json").requireExit(1)
+	require.Contains(t, strings.Join(strings.Fields(report), ""),
+		fmt.Sprintf(`"common_agent_count":4,"only_in_a":[%q],`+
+			`"only_in_b":[],"divergences":[{"id":"bo","step":3,"fields":["removed"]}]`,
+			world.DeriveChildID("bo", 3, 0)))
+}
+
 const scriptedBirthSettings = "max_agents: 10000\nlookahead: 4\nradius: 10"
 
 // The verdict on a name must not depend on whether the step that would create it is saved yet.
@@ -376,8 +409,6 @@ func TestUnsupportedCommandsRefuseARunWithBirths(t *testing.T) {
 	run.runCommand("wait")
 	from := fmt.Sprintf("from: {run: %s, step: 2}", run.id)
 	for _, arguments := range [][]string{
-		{"diff", run.id, run.id},
-		{"input", run.id, hive.FormatID(0), "2"},
 		{"plan", town.path, "--run-id", run.id},
 		{"submit", editScenario(t, town.path, "agents: {file: agents.jsonl}", from), "--run-id", run.id + "-a"},
 	} {

@@ -15,7 +15,7 @@ type fingerprint struct {
 	optional [len(world.OptionalKeys)]uint64
 }
 
-var sendIndex, errorIndex = findKeyIndex("send"), findKeyIndex("error")
+var sendIndex, parentIndex, errorIndex = findKeyIndex("send"), findKeyIndex("parent"), findKeyIndex("error")
 
 func findKeyIndex(name string) int {
 	return slices.IndexFunc(world.OptionalKeys[:], func(key world.OptionalKey) bool { return key.Name == name })
@@ -41,7 +41,7 @@ func (current *fingerprint) applyRecord(record *world.Record, ids world.AgentIDs
 		current.optional[sendIndex], current.optional[errorIndex] = 0, 0
 		return
 	}
-	if len(record.Attributes)+len(record.Send)+len(record.Error) == 0 {
+	if len(record.Attributes)+len(record.Send)+len(record.Error)+len(record.ID) == 0 {
 		clear(current.optional[:])
 		return
 	}
@@ -54,6 +54,14 @@ func (current *fingerprint) applyRecord(record *world.Record, ids world.AgentIDs
 	}
 	if record.IsSkipped() { // The text depends on the attempt that failed last.
 		current.optional[errorIndex] = 1
+	}
+}
+
+// copyResponseParts copies the parts that an initial record lacks.
+func (current *fingerprint) copyResponseParts(other *fingerprint) {
+	current.output = other.output
+	for _, index := range [...]int{sendIndex, parentIndex, errorIndex} {
+		current.optional[index] = other.optional[index]
 	}
 }
 

@@ -91,9 +91,7 @@ func CompareRuns(ctx context.Context, a, b Run, firstStep, lastStep world.Step) 
 		equalPairs = slices.DeleteFunc(equalPairs, func(pair agentPair) bool {
 			inA, inB := snapshots[0][pair.a], snapshots[1][pair.b]
 			if step == a.FirstStep || step == b.FirstStep {
-				// An initial record has no output, send or error.
-				inA.optional[errorIndex] = inB.optional[errorIndex]
-				inA.output, inA.optional[sendIndex] = inB.output, inB.optional[sendIndex]
+				inA.copyResponseParts(&inB)
 			}
 			if inA != inB {
 				result.Divergences = append(result.Divergences,
