@@ -36,13 +36,14 @@ higher. Only the coordinator knows that clock, so it sends each shard a reuse st
 needs no command, but with 10% of the agents replaced in each step and a skew of 16 it takes 4.4 slots for each living agent. A hint in the worker's
 record would outlive a rewind, because a recheck gives an old record the new generation.
 
-**The registry** (keys with prefix `k`) has one key for each birth and removal, ordered by step. It is derived from the records, like the
+**The registry** (keys with prefix `k`) has one key for each birth and removal, ordered by step and a hash of the id. It is derived from the records, like the
 message index, so a rewind deletes a range of it. A child's id begins with its first step, so a lookup by id is one seek on each shard. A shard
 keeps each slot's lives in memory, at 8 bytes a life. They say which records exist, so a scan still notices a missing one.
 
 **Id order is restored where it is observable.** The scoreboard breaks ties under `max_neighbors` by id, the worker sorts neighbors by id, and
 readers sort each step. An inbox is ordered by step and sender id. The message index keeps its layout: the recipient's number is a hash of its
-id, and the value is an envelope with both ids. A reader drops the envelopes of other ids, and sorts the messages of each step.
+id, and the value is an envelope with both ids. A reader drops the envelopes of other ids, and sorts the messages of each step. An inbox
+backlog is a step and an ordinal, since it must not depend on a slot.
 
 **The scoreboard needs no new wait** (`scoreboard/population.go`). A child is added before its parent advances. A removed agent leaves the
 spatial index and wakes its waiters, and the archive keeps its last states. An unknown id in `follows` is either long removed or born on a
@@ -58,14 +59,32 @@ birth no shard has, and a reused slot whose previous agent a search could still 
 
 **Rewinds** cut the lives at the kept step. An agent that was removed later is living again.
 
-**Backups** hold the records as stored, with their slots. A restore may have another shard count, so it must accept a child in the slot that
-its record names, and rebuild the registry from the records.
+**Backups** hold the stored records up to `min_step`, so they need no scoreboard. A restore gives each child an index on its parent's new
+shard, by the shard's own rule, and the shard checks that choice. Keeping the original indexes was simpler, but a load then gets a child and
+its parent from different feeds, and the parent could advance first.
 
-**Forks** stage the agents that exist at the fork's step as initial agents, with new ranks, and the ids of the earlier ones as registry keys
-without a life. **Reuse** and **diff** match agents by id, which every record has.
+**Forks** stage the agents that exist at the fork's step as initial agents, with new ranks, also those that this step removes. The origin's
+other ids follow them in the id list of shard 0, and only a lookup of a name reads that part. Carried messages stay under the initial index of
+their recipient. **`diff`** matches agents by id, and holds one flag for each.
 
 ## What the tests found
 
-The first property test let a response name any child of an earlier step, and saved it at once. The load then reported lost births in 4 of 4
-runs. The test was wrong: such a response must wait until the birth is saved. With that wait, 6,000 random towns equaled lockstep across
-failovers, and none deadlocked.
+- The first property test let a response name any child of an earlier step, and saved it at once. The load then reported lost births in 4 of 4
+  runs. The test was wrong: such a response must wait until the birth is saved. With that wait, 6,000 random towns equaled lockstep across
+  failovers, and none deadlocked.
+- A run with a spent budget never paused: a result that waited for a name counted as a call in flight, and the budget allowed no call that would
+  decide it. Workers now report such results. If only their reservation blocks an estimated budget, the dispatcher discards them.
+- 1 of 400 simulated seeds repeated a call. A rollback led to a history that removed the agent, which discards its later results, and a second
+  rollback brought the first history back. The oracle now treats that like a failed recheck.
+
+## Open
+
+| Gap | Note |
+| --- | --- |
+| `reuse`, `plan`, `bench` | Refused. `reuse` must find the origin's record by id, and copy its children. The stub town has no births. |
+| Steps above `min_step` in a backup | They are recomputed after a restore. `backup/cut.go` would need the scoreboard's population. |
+| Balance | A town that descends from few agents uses few shards. A restore could spread the children that are born below the load's first step. |
+| Index limit | A shard with 10^7 / shard count indexes ignores a further birth, so the run stalls instead of pausing. |
+| Cost of history | A fork lists its origin's ids, and `verify` its names, by reading from the first step. A replica loads 8 bytes for each life. |
+| Rollback of a named birth | A load detects it only within its window of steps. `verify` always does. |
+| Ties | Many agents at one point cost a linear search under `max_neighbors`, because the tree is ordered by index. |

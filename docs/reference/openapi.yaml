@@ -170,7 +170,7 @@ paths:
   /v1/runs/{run}/agents:
     get:
       summary: List the agent ids in id order
-      parameters: [*run, *uid, {name: step, in: query, schema: {type: integer}}]
+      parameters: [*run, *uid, {name: step, in: query, schema: {type: integer}}, {name: inherited, in: query, schema: {type: boolean}}]
       responses:
         "200":
           description: The ids

@@ -29,6 +29,7 @@ type submission struct {
 	// hasGeneratedURLs is set if the command has started the stubs that model.urls names.
 	hasGeneratedURLs bool
 	scanMessages     client.MessageScan
+	inheritedIDs     []string
 }
 
 func (submission *submission) register(command *cobra.Command) {
@@ -67,7 +68,7 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 	submitted, err := cluster.SubmitRunWithMessages(ctx, submission.runID, &pb.SubmitRequest{
 		Spec: submission.Spec, AllowModelChange: submission.allowModelChange, ExplicitKeys: submission.ReplacedKeys,
 		IsBudgetOnly: submission.isBudgetOnly, MustBeNew: submission.mustBeNew,
-		HasGeneratedUrls: submission.hasGeneratedURLs,
+		HasGeneratedUrls: submission.hasGeneratedURLs, InheritedIds: submission.inheritedIDs,
 	}, submission.Agents, submission.scanMessages)
 	if err == nil {
 		printChanges(submission.command, submitted)

@@ -20,8 +20,8 @@ import (
 // copyOriginAgents sets the initial agents, earlier totals and carried messages of a fork.
 func (submission *submission) copyOriginAgents(ctx context.Context, cluster *client.Client) error {
 	origin, isNew, err := submission.findSnapshotSource(ctx, cluster)
-	if err == nil {
-		err = refuseBirths(origin, "from")
+	if err == nil && origin.HasBirths() && !submission.Spec.HasBirths() {
+		err = newInputError("from: run %q has max_agents, so its fork must set that too", origin.ID)
 	}
 	if err == nil && isNew && submission.From.Reuse {
 		err = submission.checkReuse(ctx, cluster, origin)
@@ -47,6 +47,11 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	agents, err := submission.Edits.Apply(snapshot.Agents, origin.ID == submission.runID)
 	if err != nil {
 		return inputError{err}
+	}
+	if submission.Spec.HasBirths() {
+		if err := submission.inheritIDs(ctx, cluster, origin, snapshot, agents); err != nil {
+			return err
+		}
 	}
 	submission.scanMessages = func(visit func(*pb.Message) error) error {
 		return snapshot.ScanMessages(ctx, cluster, submission.Spec, agents, visit)
@@ -79,6 +84,30 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	if err := submission.Edits.ValidatePrivateStates(submission.Spec, agents); err != nil {
 		return inputError{err}
 	}
+	return nil
+}
+
+// inheritIDs keeps the origin's ids valid as names in a fork with these initial agents.
+func (submission *submission) inheritIDs(
+	ctx context.Context, cluster *client.Client, origin *api.RunStatus, snapshot *fork.Snapshot,
+	agents world.SortedAgents,
+) error {
+	ids, err := snapshot.ListIDs(ctx, cluster, origin)
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		_, isInitial := agents.FindIndex(id)
+		index, exists := world.SortedAgents(snapshot.Agents).FindIndex(id)
+		if !isInitial {
+			submission.inheritedIDs = append(submission.inheritedIDs, id)
+		} else if (!exists || snapshot.Agents[index].IsRemoved) && submission.Edits.HasEdit(id) {
+			return inputError{submission.Edits.LocateError(id,
+				fmt.Errorf("run %q has removed agent %q, so an edit can neither change it nor take its id", origin.ID,
+					id))}
+		}
+	}
+	submission.Spec.InheritedIdCount = int32(len(submission.inheritedIDs))
 	return nil
 }
 

@@ -88,7 +88,7 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 	if err != nil {
 		return err
 	}
-	check.ids, err = run.GetAgentIDs(ctx, run.RunReference)
+	check.ids, err = run.GetInitialIDs(ctx, run.RunStatus)
 	if err != nil {
 		return err
 	}

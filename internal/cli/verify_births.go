@@ -14,9 +14,16 @@ import (
 func (check *verification) verifyPopulation(ctx context.Context) error {
 	run, firstCountedStep := check.run, check.firstStep
 	check.config.FirstStep, check.recordCount = run.FirstStep, 0
+	inheritedIDs, err := run.GetInheritedIDs(ctx, run.RunReference)
+	if err == nil {
+		check.config.InheritedIDs, err = inheritedIDs, check.readEarlierEffects(ctx)
+	}
+	if err != nil {
+		return err
+	}
 	verifier, reportTime := lockstep.NewPopulationVerifier(check.config), time.Now()
 	selection := api.Selection{FirstStep: run.FirstStep, LastStep: check.lastStep}
-	err := run.ScanRecords(ctx, run.RunReference, selection, func(record *world.Record) error {
+	err = run.ScanRecords(ctx, run.RunReference, selection, func(record *world.Record) error {
 		if time.Since(reportTime) >= plainLineInterval {
 			check.command.PrintErrf("Verifying step %d of %d.\n", record.Step, check.lastStep)
 			reportTime = time.Now()

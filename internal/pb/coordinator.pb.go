@@ -100,6 +100,8 @@ type SubmitRequest struct {
 	// After the last agent, the undelivered messages of a fork's origin, by recipient and then in the order of an inbox.
 	// Of each key, only recipient and step are read.
 	CarriedMessages []*Message `protobuf:"bytes,6,rep,name=carried_messages,json=carriedMessages,proto3" json:"carried_messages,omitempty"`
+	// After the last agent: spec.inherited_id_count ids, in order.
+	InheritedIds []string `protobuf:"bytes,62,rep,name=inherited_ids,json=inheritedIds,proto3" json:"inherited_ids,omitempty"`
 	// In any message. The last one counts.
 	Condition     *ControlCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -199,6 +201,13 @@ func (x *SubmitRequest) GetCarriedMessages() []*Message {
 	return nil
 }
 
+func (x *SubmitRequest) GetInheritedIds() []string {
+	if x != nil {
+		return x.InheritedIds
+	}
+	return nil
+}
+
 func (x *SubmitRequest) GetCondition() *ControlCondition {
 	if x != nil {
 		return x.Condition
@@ -220,8 +229,10 @@ type InitialAgent struct {
 	IdleWake             uint32 `protobuf:"varint,7,opt,name=idle_wake,json=idleWake,proto3" json:"idle_wake,omitempty"`
 	IdleElapsedStepCount int32  `protobuf:"varint,12,opt,name=idle_elapsed_step_count,json=idleElapsedStepCount,proto3" json:"idle_elapsed_step_count,omitempty"`
 	// A world.Attributes.
-	Attributes    []byte `protobuf:"bytes,13,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	IdlePath      []byte `protobuf:"bytes,8,opt,name=idle_path,json=idlePath,proto3" json:"idle_path,omitempty"`
+	Attributes []byte `protobuf:"bytes,13,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	IdlePath   []byte `protobuf:"bytes,8,opt,name=idle_path,json=idlePath,proto3" json:"idle_path,omitempty"`
+	// In a fork with births, the first step is the agent's last.
+	IsRemoved     bool `protobuf:"varint,60,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +335,13 @@ func (x *InitialAgent) GetIdlePath() []byte {
 		return x.IdlePath
 	}
 	return nil
+}
+
+func (x *InitialAgent) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
 }
 
 type SubmitResponse struct {
@@ -1709,7 +1727,7 @@ var File_outstep_v1_coordinator_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/coordinator.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xc1\x03\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xe6\x03\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
@@ -1719,8 +1737,9 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\vmust_be_new\x18< \x01(\bR\tmustBeNew\x12,\n" +
 	"\x12has_generated_urls\x18= \x01(\bR\x10hasGeneratedUrls\x120\n" +
 	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\x12>\n" +
-	"\x10carried_messages\x18\x06 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\x12:\n" +
-	"\tcondition\x18\a \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\"\x9c\x02\n" +
+	"\x10carried_messages\x18\x06 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\x12#\n" +
+	"\rinherited_ids\x18> \x03(\tR\finheritedIds\x12:\n" +
+	"\tcondition\x18\a \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\"\xbb\x02\n" +
 	"\fInitialAgent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\f\n" +
 	"\x01x\x18\x02 \x01(\x05R\x01x\x12\f\n" +
@@ -1734,7 +1753,9 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\r \x01(\fR\n" +
 	"attributes\x12\x1b\n" +
-	"\tidle_path\x18\b \x01(\fR\bidlePath\"\xc9\x01\n" +
+	"\tidle_path\x18\b \x01(\fR\bidlePath\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18< \x01(\bR\tisRemoved\"\xc9\x01\n" +
 	"\x0eSubmitResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12%\n" +

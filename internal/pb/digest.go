@@ -36,6 +36,9 @@ func (digest *AgentsDigest) AddAgent(id string, initial *world.Record) (byteCoun
 	if len(initial.Attributes) > 0 {
 		line = fmt.Appendf(line, " attributes %x", initial.Attributes)
 	}
+	if initial.IsRemoved {
+		line = append(line, " removed"...)
+	}
 	digest.line = line
 	digest.hash.Write(line)
 	return len(line)

@@ -1293,8 +1293,10 @@ type RunSpec struct {
 	// Unless 0, responses may spawn and remove agents, and the run pauses once it has had more ids than this.
 	MaxAgents int32 `protobuf:"varint,60,opt,name=max_agents,json=maxAgents,proto3" json:"max_agents,omitempty"`
 	// An initial agent has an id that a child of a later step could get.
-	HasInitialChildIds bool   `protobuf:"varint,61,opt,name=has_initial_child_ids,json=hasInitialChildIds,proto3" json:"has_initial_child_ids,omitempty"`
-	Model              *Model `protobuf:"bytes,12,opt,name=model,proto3" json:"model,omitempty"`
+	HasInitialChildIds bool `protobuf:"varint,61,opt,name=has_initial_child_ids,json=hasInitialChildIds,proto3" json:"has_initial_child_ids,omitempty"`
+	// The ids of a fork's origin that none of its initial agents has. They stay valid names.
+	InheritedIdCount int32  `protobuf:"varint,62,opt,name=inherited_id_count,json=inheritedIdCount,proto3" json:"inherited_id_count,omitempty"`
+	Model            *Model `protobuf:"bytes,12,opt,name=model,proto3" json:"model,omitempty"`
 	// Compact JSON that every request carries, unless empty.
 	Params string `protobuf:"bytes,30,opt,name=params,proto3" json:"params,omitempty"`
 	// Unless empty, the name of the run whose responses answer equal requests.
@@ -1434,6 +1436,13 @@ func (x *RunSpec) GetHasInitialChildIds() bool {
 		return x.HasInitialChildIds
 	}
 	return false
+}
+
+func (x *RunSpec) GetInheritedIdCount() int32 {
+	if x != nil {
+		return x.InheritedIdCount
+	}
+	return 0
 }
 
 func (x *RunSpec) GetModel() *Model {
@@ -2033,7 +2042,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x04kind\x18\x05 \x01(\x0e2\x1b.outstep.v1.ModelChangeKindR\x04kind\x12'\n" +
 	"\x0fservice_version\x18\x06 \x01(\tR\x0eserviceVersion\x12+\n" +
 	"\x11replaced_versions\x18\a \x03(\tR\x10replacedVersions\x128\n" +
-	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xc0\x06\n" +
+	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xee\x06\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +
@@ -2051,7 +2060,8 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\rmax_neighbors\x18\v \x01(\x05R\fmaxNeighbors\x12\x1d\n" +
 	"\n" +
 	"max_agents\x18< \x01(\x05R\tmaxAgents\x121\n" +
-	"\x15has_initial_child_ids\x18= \x01(\bR\x12hasInitialChildIds\x12'\n" +
+	"\x15has_initial_child_ids\x18= \x01(\bR\x12hasInitialChildIds\x12,\n" +
+	"\x12inherited_id_count\x18> \x01(\x05R\x10inheritedIdCount\x12'\n" +
 	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\x12\x16\n" +
 	"\x06params\x18\x1e \x01(\tR\x06params\x12\x1d\n" +
 	"\n" +

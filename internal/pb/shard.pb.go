@@ -294,6 +294,8 @@ type ShardRun struct {
 	RunUid uint64                 `protobuf:"fixed64,2,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
 	// Run.rewind_generation. A replica that has not applied it answers only after a quorum check.
 	RewindGeneration uint64 `protobuf:"fixed64,3,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
+	// Unless 0, it is RunSpec.inherited_id_count, and ListAgentIDs lists those ids.
+	InheritedIdCount int32 `protobuf:"varint,60,opt,name=inherited_id_count,json=inheritedIdCount,proto3" json:"inherited_id_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *ShardRun) GetRunUid() uint64 {
 func (x *ShardRun) GetRewindGeneration() uint64 {
 	if x != nil {
 		return x.RewindGeneration
+	}
+	return 0
+}
+
+func (x *ShardRun) GetInheritedIdCount() int32 {
+	if x != nil {
+		return x.InheritedIdCount
 	}
 	return 0
 }
@@ -1123,7 +1132,9 @@ type ReadMessagesRequest struct {
 	LastStep int32 `protobuf:"varint,4,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
 	// Set for LookupService in a run with births. There is then one cursor, whose recipient is ignored. Its sender, and
 	// that of each returned key, is the message's ordinal among those of its step.
-	RecipientId   string `protobuf:"bytes,60,opt,name=recipient_id,json=recipientId,proto3" json:"recipient_id,omitempty"`
+	RecipientId string `protobuf:"bytes,60,opt,name=recipient_id,json=recipientId,proto3" json:"recipient_id,omitempty"`
+	// With recipient_id: RunSpec.first_step.
+	FirstStep     int32 `protobuf:"varint,61,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,13 +1204,22 @@ func (x *ReadMessagesRequest) GetRecipientId() string {
 	return ""
 }
 
+func (x *ReadMessagesRequest) GetFirstStep() int32 {
+	if x != nil {
+		return x.FirstStep
+	}
+	return 0
+}
+
 type FindAgentsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RunUid        uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
-	Ids           []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
-	HasBirths     bool                   `protobuf:"varint,60,opt,name=has_births,json=hasBirths,proto3" json:"has_births,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RunUid    uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	Ids       []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	HasBirths bool                   `protobuf:"varint,60,opt,name=has_births,json=hasBirths,proto3" json:"has_births,omitempty"`
+	// RunSpec.inherited_id_count. Those ids count as initial ones.
+	InheritedIdCount int32 `protobuf:"varint,61,opt,name=inherited_id_count,json=inheritedIdCount,proto3" json:"inherited_id_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FindAgentsRequest) Reset() {
@@ -1251,6 +1271,13 @@ func (x *FindAgentsRequest) GetHasBirths() bool {
 		return x.HasBirths
 	}
 	return false
+}
+
+func (x *FindAgentsRequest) GetInheritedIdCount() int32 {
+	if x != nil {
+		return x.InheritedIdCount
+	}
+	return 0
 }
 
 type FindChildrenRequest struct {
@@ -1966,11 +1993,12 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\rGetRunRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
 	"\x10ListRunsResponse\x12#\n" +
-	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\"f\n" +
+	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\"\x94\x01\n" +
 	"\bShardRun\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12+\n" +
-	"\x11rewind_generation\x18\x03 \x01(\x06R\x10rewindGeneration\"\x1c\n" +
+	"\x11rewind_generation\x18\x03 \x01(\x06R\x10rewindGeneration\x12,\n" +
+	"\x12inherited_id_count\x18< \x01(\x05R\x10inheritedIdCount\"\x1c\n" +
 	"\bAgentIDs\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xfc\x01\n" +
 	"\x12GetProgressRequest\x12&\n" +
@@ -2056,7 +2084,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.DeltaChainR\x05value:\x028\x01\"$\n" +
 	"\n" +
 	"DeltaChain\x12\x16\n" +
-	"\x06deltas\x18\x01 \x03(\fR\x06deltas\"\xdb\x01\n" +
+	"\x06deltas\x18\x01 \x03(\fR\x06deltas\"\xfa\x01\n" +
 	"\x13ReadMessagesRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1e\n" +
 	"\n" +
@@ -2064,12 +2092,15 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"generation\x120\n" +
 	"\acursors\x18\x03 \x03(\v2\x16.outstep.v1.MailboxKeyR\acursors\x12\x1b\n" +
 	"\tlast_step\x18\x04 \x01(\x05R\blastStep\x12!\n" +
-	"\frecipient_id\x18< \x01(\tR\vrecipientIdJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"]\n" +
+	"\frecipient_id\x18< \x01(\tR\vrecipientId\x12\x1d\n" +
+	"\n" +
+	"first_step\x18= \x01(\x05R\tfirstStepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8b\x01\n" +
 	"\x11FindAgentsRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x1d\n" +
 	"\n" +
-	"has_births\x18< \x01(\bR\thasBirths\"O\n" +
+	"has_births\x18< \x01(\bR\thasBirths\x12,\n" +
+	"\x12inherited_id_count\x18= \x01(\x05R\x10inheritedIdCount\"O\n" +
 	"\x13FindChildrenRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\"I\n" +

@@ -107,12 +107,12 @@ func (run *Run) CountUnmeasuredCalls(progress *Progress) int64 {
 
 // CountIDs returns the number of agents that the run has had.
 func (run *Run) CountIDs(progress *Progress) int {
-	return int(run.GetSpec().GetAgentCount() + progress.GetBirthCount())
+	return int(run.GetSpec().GetAgentCount() + run.GetSpec().GetInheritedIdCount() + progress.GetBirthCount())
 }
 
 // CountLiving returns the number of agents that are not removed.
 func (run *Run) CountLiving(progress *Progress) int {
-	return run.CountIDs(progress) - int(progress.GetRemovalCount())
+	return int(run.GetSpec().GetAgentCount() + progress.GetBirthCount() - progress.GetRemovalCount())
 }
 
 // GetCompleteStep returns the min_step that users see. Without living agents, the shards report the run's last step.

@@ -59,8 +59,9 @@ func (task *task) fetchInbox(ctx context.Context, request *request) error {
 	err := task.callLookupService(ctx, func(connection grpc.ClientConnInterface) error {
 		list, err := mergeMessages(ctx, connection, timer, &pb.ReadMessagesRequest{
 			Run: &pb.ShardRun{RunUid: uint64(task.Run)}, Generation: task.Generation, RecipientId: recipientID,
-			Cursors:  []*pb.MailboxKey{pb.NewMailboxKey(task.Agent, *task.input.InboxCursor)},
-			LastStep: int32(task.Step) - task.settings.GetSpec().GetLookahead(),
+			FirstStep: task.settings.GetSpec().GetFirstStep(),
+			Cursors:   []*pb.MailboxKey{pb.NewMailboxKey(task.Agent, *task.input.InboxCursor)},
+			LastStep:  int32(task.Step) - task.settings.GetSpec().GetLookahead(),
 		})
 		request.Inbox, request.inboxBacklog = list.SplitInbox()
 		return err
@@ -207,7 +208,8 @@ func (task *task) resolveBatch(batch *idBatch) {
 		defer cancel()
 		client := rpc.NewLookupServiceClient(connection)
 		response, err := client.FindAgents(ctx, &pb.FindAgentsRequest{
-			RunUid: uint64(task.Run), Ids: batch.ids, HasBirths: task.settings.GetSpec().HasBirths(),
+			RunUid: uint64(task.Run), Ids: batch.ids, InheritedIdCount: task.settings.GetSpec().GetInheritedIdCount(),
+			HasBirths: task.settings.GetSpec().HasBirths(),
 		})
 		batch.agents = response.GetAgents()
 		if err == nil && len(batch.agents) != len(batch.ids) {

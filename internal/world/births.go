@@ -131,8 +131,12 @@ func GetMailbox(id string) AgentIndex { return AgentIndex(xxhash.Sum64String(id)
 
 // AppendEnvelope is AppendMessage for a run with births.
 func (messages SentMessages) AppendEnvelope(envelope Envelope) SentMessages {
-	encoded := append(appendField(appendField([]byte{0}, envelope.To), envelope.From), envelope.Body...)
-	return messages.AppendMessage(GetMailbox(string(envelope.To)), encoded)
+	return messages.AppendMessage(GetMailbox(string(envelope.To)), envelope.Encode())
+}
+
+// Encode returns the stored form.
+func (envelope Envelope) Encode() []byte {
+	return append(appendField(appendField([]byte{0}, envelope.To), envelope.From), envelope.Body...)
 }
 
 // DecodeEnvelope returns an envelope that aliases encoded. That of a plain body has only Body.

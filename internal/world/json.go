@@ -20,6 +20,8 @@ type Agent struct {
 	Idle *IdlePeriod
 	// Attributes may be nil. It is ignored in a neighbor.
 	Attributes *NamedAttributes
+	// IsRemoved is set only in an initial state that a fork took from an agent's last step.
+	IsRemoved bool
 }
 
 // Request is the input of the model call that computes Step from the states at Step-1.

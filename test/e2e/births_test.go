@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -212,6 +213,22 @@ func TestLargeChildrenAreSavedWithTheirParent(t *testing.T) {
 	town.requireLockstep(getSharedCluster(t, 3).submitRun(t, town.path))
 }
 
+// A server sorts 64 MiB of a step at a time, and each family fills most of a response.
+func TestSnapshotOfLargeFamiliesIsInIDOrder(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	child := fmt.Sprintf(`{"private":"%s"}`, strings.Repeat("x", 1_000_000))
+	model := startModel(t, func(call *call) {
+		call.sendResponse(http.StatusOK, `{"spawn":[`+child+strings.Repeat(","+child, 29)+`]}`)
+	})
+	path := editScenario(t, model.writeScenario(t, 1, buildAgentLines(3)...), "radius: 10", scriptedBirthSettings)
+	run := getSharedCluster(t, 3).submitRun(t, path)
+	run.runCommand("wait")
+	snapshot := run.fetchBody("/snapshots/1")
+	require.Equal(t, 3*31, strings.Count(snapshot, "\n"))
+	require.True(t, snapshot == run.runCommand("export", "--steps", "1"))
+}
+
 func TestReadsOfARunWithBirths(t *testing.T) {
 	t.Parallel()
 	town := startHive(t, steadyHive, 30, "steps: 20\n"+remoteHiveSettings+"3", "")
@@ -378,6 +395,34 @@ func TestNameOfAChildThatIsNeverBornIsInvalid(t *testing.T) {
 	run.runCommand("verify")
 }
 
+// The budget reserves the highest cost so far for the held result, and so admits no call that would decide it.
+func TestResultThatWaitsForANameDoesNotBlockABudget(t *testing.T) {
+	t.Parallel()
+	model := startModel(t, func(call *call) {
+		switch {
+		case call.Agent.ID == "parent" && call.Step == 1 && call.attemptIndex == 0:
+			call.Header().Set("Retry-After-Ms", "1500")
+			call.sendResponse(http.StatusTooManyRequests, "")
+		case call.Agent.ID == "parent" && call.Step == 1:
+			call.sendResponse(http.StatusOK, `{"spawn":[{}],"usage":{"tokens":1}}`)
+		case call.Agent.ID == "ada" && call.Step == 1:
+			call.sendResponse(http.StatusOK, `{"usage":{"tokens":55}}`)
+		case call.Agent.ID == "ada" && call.Step == 2:
+			call.sendResponse(http.StatusOK,
+				fmt.Sprintf(`{"send":[{"to":%q}],"usage":{"tokens":1}}`, world.DeriveChildID("parent", 1, 0)))
+		default:
+			call.sendResponse(http.StatusOK, `{"usage":{"tokens":1}}`)
+		}
+	})
+	path := model.writeScenario(t, 3, `{"id":"ada","x":0,"y":0}`, `{"id":"bo","x":0,"y":99}`,
+		`{"id":"parent","x":99,"y":0}`)
+	run := getSharedCluster(t, 3).submitRun(t, editScenario(t, path, "radius: 10", scriptedBirthSettings),
+		"--set", "model.budget.tokens=100")
+	run.runCommand("wait")
+	run.runCommand("verify")
+	require.LessOrEqual(t, len(model.getCalls()), 11+2, "one rejection, and at most one repeated call")
+}
+
 func TestInboxOfChildrenOverflowsInIDOrder(t *testing.T) {
 	t.Parallel()
 	model := startModel(t, func(call *call) {
@@ -395,25 +440,115 @@ func TestInboxOfChildrenOverflowsInIDOrder(t *testing.T) {
 	run := getSharedCluster(t, 3).submitRun(t, editScenario(t, path, "radius: 10", scriptedBirthSettings))
 	run.runCommand("wait")
 	run.runCommand("verify")
+	from := fmt.Sprintf("from: {run: %s, step: 7}", run.id)
+	fork := run.cluster.submitRun(t, editScenario(t, editScenario(t, path, "agents: {file: agents.jsonl}", from),
+		"radius: 10", scriptedBirthSettings))
+	fork.runCommand("wait")
+	fork.runCommand("verify")
 	messageCount := 0
 	for step := 7; step <= 13; step++ {
 		messageCount += strings.Count(run.fetchBody(fmt.Sprint("/agents/hub/inbox/", step)), `"from"`)
+		for _, path := range []string{fmt.Sprint("/undelivered/", step),
+			fmt.Sprint("/agents/hub/inbox/", max(step, 8))} {
+			require.Equal(t, run.fetchBody(path), fork.fetchBody(path), path)
+		}
+		require.Equal(t, 2*17*2*71-messageCount, strings.Count(run.fetchBody(fmt.Sprint("/undelivered/", step)), "\n"))
 	}
 	require.Equal(t, 2*17*2*71, messageCount)
 }
 
+// writeFork returns the path of the scenario with from in place of its agents.
+func (town *hiveTown) writeFork(t *testing.T, from string) string {
+	text, err := os.ReadFile(town.path)
+	require.NoError(t, err)
+	return writeFile(t, t.TempDir(), "fork.yaml",
+		strings.Replace(string(text), "agents: {file: agents.jsonl}", "from: {"+from+"}", 1))
+}
+
+// responsePartPattern matches the keys that a fork's first records lose.
+var responsePartPattern = regexp.MustCompile(`,"send":\[[^]]*\]|,"parent":"[^"]*"`)
+
+func TestForkWithBirthsEqualsItsOrigin(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		model    hive.Model
+		settings string
+	}{
+		"no lookahead": {steadyHive, "max_agents: 100000\nmax_neighbors: 2"},
+		"lookahead":    {steadyHive, remoteHiveSettings + "6"},
+		"extinct":      {hive.Model{SpawnShare: 0.15, RemoveShare: 0.5}, remoteHiveSettings + "3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			town := startHive(t, test.model, 60, "steps: 24\n"+test.settings, "")
+			origin := getSharedCluster(t, 3).submitRun(t, town.path)
+			steps := town.requireLockstep(origin)
+			source := origin
+			for _, step := range []int{0, 4, 4, 5, len(steps) - 4,
+				len(steps) - 1} { // Each is a fork of the one before.
+				path := town.writeFork(t, fmt.Sprintf("run: %s, step: %d", source.id, step))
+				source = origin.cluster.submitRun(t, path)
+				expected := slices.Concat(steps[step:]...)
+				for index := range steps[step] {
+					expected[index] = responsePartPattern.ReplaceAllString(expected[index], "")
+				}
+				requireLines(t, expected, source.waitAndExport())
+				require.Equal(t, parseJSON[populationStatus](t, origin.fetchBody("")),
+					parseJSON[populationStatus](t, source.fetchBody("")))
+				require.Equal(t, origin.fetchBody(fmt.Sprint("/undelivered/", step)),
+					source.fetchBody(fmt.Sprint("/undelivered/", step)))
+				source.runCommand("verify")
+				source.runCommand("diff", origin.id)
+				source.startSubmit(path).requireExit(0)
+			}
+		})
+	}
+}
+
+func TestEditsOfAForkWithBirths(t *testing.T) {
+	t.Parallel()
+	town := startHive(t, steadyHive, 30, "steps: 12\n"+remoteHiveSettings+"3", "")
+	origin := getSharedCluster(t, 3).submitRun(t, town.path)
+	steps := town.requireLockstep(origin)
+	findID := func(step int, key string) string {
+		index := slices.IndexFunc(steps[step], func(line string) bool { return strings.Contains(line, key) })
+		return parseJSON[struct{ ID string }](t, steps[step][index]).ID
+	}
+	writeFork := func(edits string) string {
+		path := writeFile(t, t.TempDir(), "edits.jsonl", edits)
+		return town.writeFork(t, fmt.Sprintf("run: %s, step: 6, edits: %s", origin.id, path))
+	}
+	for _, step := range []int{3, 6} {
+		path := writeFork(fmt.Sprintf(`{"id":%q,"x":1,"y":1}`, findID(step, `"removed"`)))
+		origin.cluster.startCommand(t, "submit", path, "--run-id", origin.id+"-a").requireExit(2, "has removed agent")
+	}
+	// Every agent may name the queen's child, which the edit removes.
+	fork := origin.cluster.submitRun(t, writeFork(fmt.Sprintf(`{"id":%q,"remove":true}`+"\n"+`{"id":"new","x":5,"y":5}`,
+		world.DeriveChildID(hive.FormatID(0), 6, 0))))
+	fork.runCommand("wait")
+	fork.runCommand("verify", "--rerun")
+
+	restored := &run{t, getSharedCluster(t, 1), fork.id}
+	restored.cluster.startCommand(t, "restore", fork.writeBackup()).requireExit(0)
+	require.Equal(t, fork.runCommand("export"), restored.runCommand("export"))
+	for _, path := range []string{"/agents?inherited=true", "/undelivered/6"} {
+		require.NotEmpty(t, fork.fetchBody(path))
+		require.Equal(t, fork.fetchBody(path), restored.fetchBody(path))
+	}
+	restored.runCommand("verify")
+}
+
 func TestUnsupportedCommandsRefuseARunWithBirths(t *testing.T) {
 	t.Parallel()
-	town := startHive(t, steadyHive, 5, "steps: 4\nmax_agents: 1000", "")
+	town := startHive(t, steadyHive, 5, "steps: 4\n"+remoteHiveSettings+"2", "")
 	run := getSharedCluster(t, 3).submitRun(t, town.path)
 	run.runCommand("wait")
-	from := fmt.Sprintf("from: {run: %s, step: 2}", run.id)
+	from := fmt.Sprintf("run: %s, step: 2", run.id)
 	for _, arguments := range [][]string{
 		{"plan", town.path, "--run-id", run.id},
-		{"submit", editScenario(t, town.path, "agents: {file: agents.jsonl}", from), "--run-id", run.id + "-a"},
+		{"submit", town.writeFork(t, from+", reuse: true"), "--run-id", run.id + "-a"},
+		{"submit", editScenario(t, town.writeFork(t, from), "max_agents: 100000", ""), "--run-id", run.id + "-a"},
 	} {
 		run.cluster.startCommand(t, arguments...).requireExit(2, "max_agents")
 	}
-	path := editScenario(t, town.path, "agents: {file: agents.jsonl}\nsteps: 4\nmax_agents: 1000", "steps: 4\n"+from)
-	run.cluster.startCommand(t, "submit", path, "--run-id", run.id+"-b").requireExit(2, "max_agents")
 }

@@ -55,18 +55,19 @@ func (s *Simulation) drawBirthSettings(seed uint64) uint64 {
 	}
 	if s.hasRemoteEffects = s.drawBool(0.7); s.hasRemoteEffects {
 		s.drawRemoteSettings()
-		s.firstStep, s.firstFollowStep, s.hasFlood = 0, s.firstFollowStep-s.firstStep, false
+		s.hasFlood = false
 	}
 	index, kindCount := seed-firstBirthSeed, uint64(len(birthBaseKinds))
 	return birthBaseKinds[index%kindCount] + index/kindCount
 }
 
-// allowBirths rewrites the initial records, which name agents by index.
-func (t *town) allowBirths() {
+// allowBirths rewrites the initial records, which name agents by index. A fork may begin with removals.
+func (s *Simulation) allowBirths(t *town) {
 	t.spec.MaxAgents, t.agentsByID = world.MaxAgentCount, map[string]world.AgentIndex{}
 	for agent, id := range t.ids {
 		record := &t.initialRecords[agent]
 		record.ID, record.Attributes = []byte(id), record.Attributes.ResolveIDs(t.getID).EncodeWithIDs()
+		record.IsRemoved = s.firstStep > 0 && !record.Idle.IsDeclared() && s.drawBool(0.1)
 		t.agentsByID[id] = record.Agent
 	}
 }
@@ -201,7 +202,9 @@ func (t *task) decideNames() {
 // flood, no inbox overflows, so the cursor is the start of a step.
 func (t *task) selectEnvelopes(messages []*pb.Message) (inbox []world.InboxMessage) {
 	for _, message := range messages {
-		if envelope := world.DecodeEnvelope(message.Body); string(envelope.To) == t.request.Agent.ID {
+		if message.From != "" {
+			inbox = append(inbox, message.ConvertToInboxMessage())
+		} else if envelope := world.DecodeEnvelope(message.Body); string(envelope.To) == t.request.Agent.ID {
 			step := world.Step(message.Key.Step)
 			inbox = append(inbox, world.InboxMessage{From: string(envelope.From), Step: step, Body: envelope.Body})
 		}
@@ -257,8 +260,8 @@ func (s *Simulation) checkFinalPopulation(t *town, lastStep world.Step) {
 // scanInIDOrder returns the replica's records with the oracle's indexes.
 func (r *replica) scanInIDOrder(t *town, lastStep world.Step) (encoded []byte) {
 	var records []*world.Record
-	usedIndexes := map[world.AgentIndex]bool{}
-	check(r.machine.Scan(t.uid, store.ScanRequest{LastStep: lastStep}, func(batch *pb.RecordBatch) error {
+	usedIndexes, request := map[world.AgentIndex]bool{}, store.ScanRequest{FirstStep: r.firstStep, LastStep: lastStep}
+	check(r.machine.Scan(t.uid, request, func(batch *pb.RecordBatch) error {
 		for rest := bytes.Clone(batch.Records); len(rest) > 0; {
 			record := new(world.Record)
 			rest = must(world.DecodeRecord(rest, record))

@@ -12,6 +12,6 @@ func TestSeedsWithBirths(t *testing.T) {
 	runSeeds(t, firstBirthSeed+*firstSeed, *birthSeedCount, faults, slices.Concat(commonEvents, []string{
 		birthEvent, removalEvent, reusedIndexEvent, extinctionEvent, undecidedEvent, string(messageWake),
 		string(arrivalWake),
-		string(selectionWake), deliveryEvent, inboxReadEvent, fastMoveEvent, followedEvent,
+		string(selectionWake), deliveryEvent, inboxReadEvent, fastMoveEvent, followedEvent, carriedMessageEvent,
 	}))
 }

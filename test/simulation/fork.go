@@ -33,7 +33,7 @@ func (s *Simulation) drawCarriedMessages(t *town, recipient world.AgentIndex) {
 	var ordinal world.AgentIndex
 	for step := world.Step(1); step <= s.firstStep; step++ {
 		count := 0
-		if recipient == floodRecipient && step == 1 && s.drawBool(0.3) {
+		if recipient == floodRecipient && step == 1 && !s.hasBirths && s.drawBool(0.3) {
 			count = world.MaxInboxCount - 1 + s.random.IntN(3)
 		} else if isRecent := step+s.lookahead >= s.firstStep; isRecent && s.drawBool(0.3) || s.drawBool(0.002) {
 			count = 1 + s.random.IntN(2)

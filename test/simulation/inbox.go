@@ -50,7 +50,11 @@ func (t *task) fetchMessages() {
 		LastStep: int32(t.Step) - t.Description.Spec.Lookahead,
 	}
 	if w.hasBirths {
-		request.Cursors[0].Recipient = int32(world.GetMailbox(t.request.Agent.ID))
+		request.Cursors = append(request.Cursors,
+			pb.NewMailboxKey(world.GetMailbox(t.request.Agent.ID), t.Remote.InboxCursor))
+		if int32(t.oracleStep.Agent) >= w.agentCount { // The carried messages of the index are another agent's.
+			request.Cursors = request.Cursors[1:]
+		}
 	}
 	var page *pb.MessageList
 	shard := read.remainingShardCount - 1

@@ -82,7 +82,7 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 		s.drawRemoteSpec(t)
 	}
 	if s.hasBirths {
-		t.allowBirths()
+		s.allowBirths(t)
 	}
 	s.towns = append(s.towns, t)
 	return t

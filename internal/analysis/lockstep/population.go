@@ -42,6 +42,12 @@ func NewPopulation(config Config, records []world.Record) *Population {
 		config: config, firstSteps: map[string]world.Step{}, mailboxes: map[string][]Message{},
 		totals: slices.Clip(config.EarlierTotals),
 	}
+	for _, id := range config.InheritedIDs {
+		population.firstSteps[id] = config.FirstStep
+	}
+	for _, message := range config.CarriedMessages {
+		population.postMessage(string(records[message.Recipient].ID), message.Key.Step, message.From, message.Body)
+	}
 	population.applyStep(config.FirstStep, records)
 	return population
 }
@@ -118,20 +124,22 @@ func (frame *frame) rankAttributes(attributes world.Attributes) world.Attributes
 	return world.EncodeAttributes(room, world.EncodeFollows(ranks), counters)
 }
 
+// postMessage gives the key the message's ordinal among those of its step and recipient, in place of a sender.
+func (population *Population) postMessage(to string, step world.Step, from string, body []byte) {
+	mailbox, key := population.mailboxes[to], world.MessageKey{AgentStep: world.AgentStep{Step: step}}
+	if count := len(mailbox); count > 0 && mailbox[count-1].Key.Step == step {
+		key.Agent = mailbox[count-1].Key.Agent + 1
+	}
+	population.mailboxes[to] = append(mailbox, Message{Key: key, From: from, Body: body})
+}
+
 // postMessages adds the messages of the current step, and drops those that no agent will live to receive.
 func (population *Population) postMessages() {
 	current := population.current
 	for index := range current.records {
 		record := &current.records[index]
 		for _, message := range record.Send.ResolveIDs(nil) {
-			// The key has the message's ordinal among those of its step and recipient in place of a sender.
-			mailbox, key := population.mailboxes[message.To], world.MessageKey{}
-			if count := len(mailbox); count > 0 && mailbox[count-1].Key.Step == current.step {
-				key.Agent = mailbox[count-1].Key.Agent + 1
-			}
-			key.Step = current.step
-			population.mailboxes[message.To] = append(mailbox,
-				Message{Key: key, From: current.ids[index], Body: message.Body})
+			population.postMessage(message.To, current.step, current.ids[index], message.Body)
 		}
 	}
 	for id, mailbox := range population.mailboxes {

@@ -24,6 +24,8 @@ type Config struct {
 	FirstStep world.Step
 	// CarriedMessages holds those that are undelivered after FirstStep. Each recipient's are in inbox order.
 	CarriedMessages []Message
+	// InheritedIDs are the valid names of a Population besides those of its agents.
+	InheritedIDs []string
 	// Bodies may be set only for a Verifier. Each of CarriedMessages must then be a result of its Keep.
 	Bodies *BodyStore
 	// EarlierTotals ends with the totals of FirstStep-1. It has Lookahead-1 steps or more, or begins at step 0.

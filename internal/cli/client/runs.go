@@ -40,7 +40,24 @@ func (client *Client) GetSpec(ctx context.Context, run api.RunReference) (*pb.Ru
 
 // GetAgentIDs returns the ids of a run in id order.
 func (client *Client) GetAgentIDs(ctx context.Context, run api.RunReference) ([]string, error) {
-	list, err := requestJSON[api.AgentList](ctx, client, request{path: buildRunPath(run, "/agents")})
+	return client.listIDs(ctx, run)
+}
+
+// GetInitialIDs is GetAgentIDs, but with births returns the ids of the first step.
+func (client *Client) GetInitialIDs(ctx context.Context, run *api.RunStatus) ([]string, error) {
+	if run.HasBirths() {
+		return client.listIDs(ctx, run.RunReference, "step", run.FirstStep)
+	}
+	return client.listIDs(ctx, run.RunReference)
+}
+
+// GetInheritedIDs returns the ids of a fork's origin that none of its initial agents has, if it has births.
+func (client *Client) GetInheritedIDs(ctx context.Context, run api.RunReference) ([]string, error) {
+	return client.listIDs(ctx, run, "inherited", true)
+}
+
+func (client *Client) listIDs(ctx context.Context, run api.RunReference, parameters ...any) ([]string, error) {
+	list, err := requestJSON[api.AgentList](ctx, client, request{path: buildRunPath(run, "/agents", parameters...)})
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ import (
 // submitFrameBytes leaves room for one agent of the maximum size below api.MaxFrameBytes.
 const submitFrameBytes = 1 << 20
 
+const inheritedIDsPerChunk = 1000
+
 // SubmitRun creates a run or updates the settings of an existing one. agents is in id order.
 // It may remove only the limits that explicitKeys names.
 func (client *Client) SubmitRun(
@@ -32,7 +34,7 @@ func (client *Client) SubmitRun(
 type MessageScan func(visit func(*pb.Message) error) error
 
 // SubmitRunWithMessages is SubmitRun for a fork. It uploads the messages while scanMessages, unless nil, reads them.
-// header has the fields of the first frame, without agents.
+// header has the fields of the first frame, without agents, and all inherited ids.
 func (client *Client) SubmitRunWithMessages(
 	ctx context.Context, id string, header *pb.SubmitRequest, agents []world.Agent, scanMessages MessageScan,
 ) (*api.Submission, error) {
@@ -56,6 +58,8 @@ func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Age
 	if slices.ContainsFunc(agents, func(agent world.Agent) bool { return spec.CouldSpawn(agent.ID) }) {
 		spec.HasInitialChildIds = true
 	}
+	inheritedIDs := frame.InheritedIds
+	frame.InheritedIds = nil
 	frameBytes := proto.Size(frame)
 	var writeErr error
 	reserveBytes := func(entry proto.Message) {
@@ -66,15 +70,18 @@ func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Age
 		frameBytes += proto.Size(entry)
 	}
 	for index := 0; index < len(agents) && writeErr == nil; index++ {
-		initial, err := encodeAgent(&agents[index], agents)
+		initial, err := encodeAgent(spec, &agents[index], agents)
 		if err != nil {
 			return permanentError{err}
 		}
-		if spec.HasBirths() {
-			initial.Attributes = agents[index].Attributes.EncodeWithIDs()
-		}
 		reserveBytes(initial)
 		frame.Agents = append(frame.Agents, initial)
+	}
+	for chunk := range slices.Chunk(inheritedIDs, inheritedIDsPerChunk) {
+		if writeErr == nil {
+			reserveBytes(&pb.AgentIDs{Ids: chunk})
+			frame.InheritedIds = append(frame.InheritedIds, chunk...)
+		}
 	}
 	if writeErr == nil && scanMessages != nil {
 		err := scanMessages(func(message *pb.Message) error {
@@ -92,14 +99,16 @@ func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Age
 	return writeErr
 }
 
-func encodeAgent(agent *world.Agent, agents world.SortedAgents) (*pb.InitialAgent, error) {
-	attributes, err := agent.Attributes.Encode(agents.FindIndex)
-	if err != nil {
+func encodeAgent(spec *pb.RunSpec, agent *world.Agent, agents world.SortedAgents) (_ *pb.InitialAgent, err error) {
+	var attributes world.Attributes
+	if spec.HasBirths() {
+		attributes = agent.Attributes.EncodeWithIDs()
+	} else if attributes, err = agent.Attributes.Encode(agents.FindIndex); err != nil {
 		return nil, fmt.Errorf("agent %q: %w", agent.ID, err)
 	}
 	initial := &pb.InitialAgent{
 		Id: agent.ID, X: agent.Position.X, Y: agent.Position.Y, Public: agent.Public, Private: agent.Private,
-		Attributes: attributes,
+		Attributes: attributes, IsRemoved: agent.IsRemoved,
 	}
 	if idle := agent.Idle; idle != nil {
 		initial.IdleSteps = int32(idle.LastStep - idle.SourceStep)

@@ -37,7 +37,7 @@ func ReadSnapshot(
 	if err != nil {
 		return nil, err
 	}
-	ids, err := cluster.GetAgentIDs(ctx, origin.RunReference)
+	ids, err := cluster.GetInitialIDs(ctx, origin)
 	if err != nil {
 		return nil, err
 	}
@@ -51,6 +51,9 @@ func ReadSnapshot(
 		snapshot.Agents = append(snapshot.Agents, copyAgent(ids, record))
 		return nil
 	})
+	if origin.HasBirths() {
+		slices.SortFunc(snapshot.Agents, compareIDs)
+	}
 	if err == nil {
 		err = snapshot.readEarlierTotals(ctx, cluster)
 	}
@@ -62,7 +65,7 @@ func ReadSnapshot(
 	baseline := &wakeBaseline{runID: origin.ID, rules: snapshot.originRules, ids: ids}
 	previousStep := max(step-1, origin.FirstStep)
 	selection.FirstStep, selection.LastStep, selection.Omitted.Private = previousStep, previousStep, true
-	err = cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
+	addRecord := func(record *world.Record) error {
 		baseline.positions = append(baseline.positions, record.Position)
 		baseline.attributes = append(baseline.attributes, slices.Clone(record.Attributes))
 		public := snapshot.Agents[record.Agent].Public
@@ -71,12 +74,18 @@ func ReadSnapshot(
 		}
 		baseline.publics = append(baseline.publics, public)
 		return nil
-	})
+	}
+	if origin.HasBirths() {
+		baseline.ids = nil
+		err = baseline.readPopulation(ctx, cluster, origin.RunReference, selection)
+	} else {
+		err = cluster.ScanStoredRecords(ctx, origin.RunReference, selection, addRecord)
+	}
 	if err != nil {
 		return nil, err
 	}
 	snapshot.baseline, baseline.digest = baseline, baseline.computeDigest(snapshot.Agents)
-	if snapshot.mayHaveEffects() { // ScanMessages makes the last read.
+	if snapshot.mayHaveEffects() || origin.HasBirths() { // ScanMessages or ListIDs makes the last read.
 		return snapshot, nil
 	}
 	selection.FirstStep, selection.LastStep, selection.Agents = step, step, []api.AgentRange{{0, 1}}
@@ -89,7 +98,7 @@ func (snapshot *Snapshot) GetHistoryID() string { return snapshot.history.GetHis
 
 func copyAgent(ids world.AgentIDs, record *world.Record) world.Agent {
 	agent := world.Agent{
-		ID: ids[record.Agent], Position: record.Position,
+		ID: record.GetID(ids), Position: record.Position, IsRemoved: record.IsRemoved,
 		Public: bytes.Clone(record.Public.Bytes), Private: bytes.Clone(record.Private.Bytes),
 		Attributes: slices.Clone(record.Attributes).ResolveIDs(ids.GetID),
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"math/big"
 	"slices"
 
@@ -41,15 +42,23 @@ func canWake(agent world.Agent) bool {
 func (baseline *wakeBaseline) computeDigest(agents []world.Agent) []byte {
 	digest, rules := sha256.New(), baseline.rules
 	fmt.Fprintf(digest, "%d %d %d\n", rules.Radius, rules.Metric, rules.MaxNeighbors)
+	if rules.HasBirths {
+		baseline.hashPopulations(digest, agents)
+		return digest.Sum(nil)
+	}
 	for index, agent := range agents {
 		previous := baseline.positions[index]
 		fmt.Fprintf(digest, "%x %d %d %x %x %d %d\n", agent.ID, previous.X, previous.Y, baseline.publics[index],
 			[]byte(baseline.attributes[index]), agent.Position.X, agent.Position.Y)
-		if period := agent.Idle; canWake(agent) {
-			fmt.Fprintf(digest, "%d %d %x\n", period.LastStep, period.ElapsedStepCount, []byte(period.Path))
-		}
+		hashPeriod(digest, agent)
 	}
 	return digest.Sum(nil)
+}
+
+func hashPeriod(digest hash.Hash, agent world.Agent) {
+	if period := agent.Idle; canWake(agent) {
+		fmt.Fprintf(digest, "%d %d %x\n", period.LastStep, period.ElapsedStepCount, []byte(period.Path))
+	}
 }
 
 // UndoWakeTest restores the baseline and the idle periods from before the origin's own wake test, if the snapshot is
@@ -76,7 +85,7 @@ func (snapshot *Snapshot) UndoWakeTest(ctx context.Context, cluster *client.Clie
 		case source == nil:
 			agent.Idle = &world.IdlePeriod{Wake: world.WakeOnChange} // It covers no step, and only marks the agent.
 		default:
-			if sourceIndex, exists := source.baseline.ids.FindIndex(agent.ID); exists {
+			if sourceIndex, exists := world.SortedAgents(source.Agents).FindIndex(agent.ID); exists {
 				agent.Idle = source.Agents[sourceIndex].Idle
 			}
 		}
@@ -153,7 +162,7 @@ func (baseline *wakeBaseline) newNeighborComparison(
 	baselineIndexes, isUnchanged := slices.Repeat([]world.AgentIndex{-1}, len(agents)), make([]bool, len(agents))
 	for index, agent := range agents {
 		positions[index] = agent.Position
-		attributes[index], _ = agent.Attributes.Encode(agents.FindIndex) // Edits.Apply leaves no unknown id.
+		attributes[index] = encodeAttributes(agent.Attributes, agents)
 		if baselineIndex, exists := baseline.ids.FindIndex(agent.ID); exists {
 			baselineIndexes[index] = baselineIndex
 			isUnchanged[index] = bytes.Equal(agent.Public, baseline.publics[baselineIndex])

@@ -253,9 +253,12 @@ func (edits *Edits) reconcileFollows(agents world.SortedAgents) error {
 	return nil
 }
 
+// HasEdit reports whether an edit names id.
+func (edits *Edits) HasEdit(id string) bool { return edits != nil && edits.linesByID[id] != 0 }
+
 // LocateError prefixes err with the file and line of the agent's edit, if it has one.
 func (edits *Edits) LocateError(id string, err error) error {
-	if edits != nil && edits.linesByID[id] != 0 {
+	if edits.HasEdit(id) {
 		return locateError(edits.path, edits.linesByID[id], err)
 	}
 	return err

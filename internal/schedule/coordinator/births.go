@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"outstep/internal/pb"
@@ -71,10 +72,31 @@ func (table *valueTable) endLife(last world.AgentStep) {
 			remote.totals.replaceCounters(last.Step+1, counters, nil)
 		}
 		agent.attributes = nil
+		delete(remote.carriedKeys, last.Agent)
 	}
 	table.heldBytes.private += previous.private - table.budgets.private
 	table.heldBytes.path += previous.path - table.budgets.path
 	table.heldBytes.message += previous.message - table.budgets.message
+}
+
+func (table *remoteTable) holdCarriedKeys(keys []*pb.MailboxKey) {
+	for _, key := range keys {
+		if table.carriedKeys == nil {
+			table.carriedKeys = map[world.AgentIndex][]*pb.MailboxKey{}
+		}
+		recipient := world.AgentIndex(key.GetRecipient())
+		table.carriedKeys[recipient] = append(table.carriedKeys[recipient], key)
+	}
+}
+
+// takeCarriedKeys requires the first step of every initial agent.
+func (table *valueTable) takeCarriedKeys() {
+	if remote := &table.remote; remote.carriedKeys != nil {
+		for _, agent := range slices.Sorted(maps.Keys(remote.carriedKeys)) {
+			remote.addCarriedKeys(remote.carriedKeys[agent])
+		}
+		remote.carriedKeys = nil
+	}
 }
 
 // deliverEnvelopes passes each message to the mailbox of its recipient, unless that is removed. It keeps the messages

@@ -74,7 +74,9 @@ func (mirror *Mirror) GetFirstStep() world.Step { return mirror.values.firstStep
 
 // AddCarriedKeys takes pb.FollowResponse.CarriedKeys.
 func (mirror *Mirror) AddCarriedKeys(keys []*pb.MailboxKey) {
-	if mirror.values.remote.lookahead > 0 {
+	if mirror.values.remote.lookahead > 0 && mirror.values.hasBirths() {
+		mirror.values.remote.holdCarriedKeys(keys)
+	} else if mirror.values.remote.lookahead > 0 {
 		mirror.values.remote.addCarriedKeys(keys)
 	}
 }

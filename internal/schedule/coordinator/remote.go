@@ -20,6 +20,9 @@ type remoteTable struct {
 	dueSteps []world.AgentStep
 	// envelopes has the messages of a run with births that are in no mailbox yet.
 	envelopes []world.Message
+	// carriedKeys has, for each initial agent of a fork with births, those that updateBoard has yet to take. Until
+	// then, the agent's index may be reset, or pass to a child.
+	carriedKeys map[world.AgentIndex][]*pb.MailboxKey
 }
 
 // remoteAgent fills one cache line.
@@ -145,6 +148,7 @@ func (table *valueTable) updateBoard(board *scoreboard.Scoreboard) {
 		return
 	}
 	if table.hasBirths() {
+		table.takeCarriedKeys()
 		table.deliverEnvelopes(board)
 	}
 	for _, due := range remote.dueSteps {

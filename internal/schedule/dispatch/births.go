@@ -77,11 +77,12 @@ func (dispatcher *Dispatcher) MarkUndecided(id WorkerID, callID CallID) {
 func (run *Run) countEndingCalls() int { return run.countCallsInFlight() - run.callCounts.undecided }
 
 // abandonBlockingResults ends a deadlock: a budget that is not spent reserves so much for the undecided results that
-// it admits no call that would decide them. Their cost then becomes known.
+// it admits no call that would decide them. Their cost then becomes known. It waits for delayed retries,
+// since one may be that call.
 func (run *Run) abandonBlockingResults() {
 	count := run.callCounts.undecided
 	if count == 0 || run.countEndingCalls() > 0 || !run.isRunning() ||
-		run.ready.Len()+len(run.retries.delayedAgents) == 0 || run.ledger.AdmitsCall(count) {
+		run.ready.Len() == 0 || len(run.retries.delayedAgents) > 0 || run.ledger.AdmitsCall(count) {
 		return
 	}
 	for agent := range world.AgentIndex(len(run.agents)) {

@@ -251,3 +251,7 @@ func TestTheReaderRefusesAMissingOrRepeatedBlock(t *testing.T) {
 		require.ErrorIs(t, readBlocks(slices.Concat(blocks[:index+1], blocks[index:])), backupfile.ErrInvalid)
 	}
 }
+
+func (*memorySource) GetInheritedIDs(context.Context, world.RunUID, int32) ([]string, error) {
+	return nil, nil
+}

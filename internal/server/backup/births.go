@@ -133,6 +133,9 @@ func writePopulation(
 ) error {
 	checker, block := newPopulationChecker(header), &pb.BackupBlock_Records{}
 	checker.initialIDs = ids
+	if err := writeCarriedMessages(ctx, source, header.GetRun(), newCut(header, nil), file); err != nil {
+		return err
+	}
 	addRecord := func(record *world.Record, _ []byte) error {
 		if len(block.Records) >= backupfile.TargetBlockBytes {
 			if err := file.WriteBlock(&pb.BackupBlock{Kind: block}); err != nil {
@@ -168,6 +171,9 @@ func (reader *Reader) readPopulation(visit func(record *world.Record, encoded []
 			}
 			if err != nil {
 				return backupfile.NewInvalidError("%w", err)
+			}
+			if reader.digest != nil && record.Step == checker.firstStep {
+				reader.digest.AddAgent(string(record.ID), record)
 			}
 			if err := visit(record, batch[:len(batch)-len(remaining)]); err != nil {
 				return err

@@ -67,10 +67,22 @@ func (reader *Reader) advanceBlock() (err error) {
 	return err
 }
 
-// ReadIDs passes the run's ids to visit in chunks, with the index of the first id of each.
+// ReadIDs passes the run's ids to visit in chunks, with the index of the first id of each. Any inherited ids follow.
 func (reader *Reader) ReadIDs(visit func(first world.AgentIndex, ids []string) error) error {
-	agentCount, idCount, previousID := int(reader.Header.GetRun().GetSpec().GetAgentCount()), 0, ""
-	for idCount < agentCount {
+	spec := reader.Header.GetRun().GetSpec()
+	count := int(spec.GetAgentCount())
+	if err := reader.readIDRange(0, count, visit); err != nil {
+		return err
+	}
+	initialIDs := reader.ids
+	defer func() { reader.ids = initialIDs }()
+	return reader.readIDRange(count, count+int(spec.GetInheritedIdCount()), visit)
+}
+
+func (reader *Reader) readIDRange(
+	idCount, agentCount int, visit func(first world.AgentIndex, ids []string) error,
+) error {
+	for previousID := ""; idCount < agentCount; {
 		ids := reader.block.GetIds().GetIds()
 		if len(ids) == 0 || idCount+len(ids) > agentCount {
 			return backupfile.NewInvalidError("found %d ids, but agent_count is %d", idCount+len(ids), agentCount)

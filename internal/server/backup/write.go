@@ -28,6 +28,7 @@ type Source interface {
 	GetRouting() *pb.Routing
 	GetRun(ctx context.Context, name string) (*pb.Run, error)
 	GetAgentIDs(ctx context.Context, uid world.RunUID) ([]string, error)
+	GetInheritedIDs(ctx context.Context, uid world.RunUID, count int32) ([]string, error)
 	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
 	CheckHistory(ctx context.Context, run *pb.Run, lastStep world.Step) error
 	ScanUndeliveredMessages(ctx context.Context, run *pb.Run, step world.Step, visit func(*pb.Message) error) error
@@ -52,6 +53,12 @@ func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer)
 	if err != nil {
 		return err
 	}
+	var inheritedIDs []string
+	if count := run.GetSpec().GetInheritedIdCount(); count > 0 {
+		if inheritedIDs, err = source.GetInheritedIDs(ctx, world.RunUID(run.GetUid()), count); err != nil {
+			return err
+		}
+	}
 	file, err := backupfile.NewWriter(output)
 	if err != nil {
 		return err
@@ -61,7 +68,8 @@ func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer)
 	if err := file.WriteBlock(&pb.BackupBlock{Kind: &pb.BackupBlock_Header{Header: header}}); err != nil {
 		return err
 	}
-	for chunk := range slices.Chunk(ids, idsPerBlock) {
+	chunks := slices.Collect(slices.Chunk(ids, idsPerBlock))
+	for _, chunk := range slices.AppendSeq(chunks, slices.Chunk(inheritedIDs, idsPerBlock)) {
 		block := &pb.BackupBlock{Kind: &pb.BackupBlock_Ids{Ids: &pb.AgentIDs{Ids: chunk}}}
 		if err := file.WriteBlock(block); err != nil {
 			return err

@@ -48,3 +48,12 @@ func (handler *handler) serveExistingIDs(writer http.ResponseWriter, request *ht
 	}
 	return handler.writeStream(writer, request, run, listedIDBytes*run.CountLiving(progress), jsonContentType, writeIDs)
 }
+
+func (handler *handler) serveInheritedIDs(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	ids, err := handler.Cluster.GetInheritedIDs(request.Context(), getUID(run), run.GetSpec().GetInheritedIdCount())
+	if err != nil {
+		return err
+	}
+	writeIDs := func(_ context.Context, output io.Writer) error { return encodeJSON(output, api.AgentList{IDs: ids}) }
+	return writeWithinBudget(writer, request, handler.lookups, 0, 0, jsonContentType, writeIDs)
+}

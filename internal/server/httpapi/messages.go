@@ -67,7 +67,7 @@ func repeatIfIDChanges(serve serveFunc) serveFunc {
 
 func (handler *handler) serveUndeliveredMessages(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
 	step, err := parseStep(run, "the step", request.PathValue("t"))
-	if err := cmp.Or(checkAbortable(request), err, refuseBirths(run, "list of undelivered messages")); err != nil {
+	if err := cmp.Or(checkAbortable(request), err); err != nil {
 		return err
 	}
 	ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))
@@ -80,14 +80,21 @@ func (handler *handler) serveUndeliveredMessages(writer http.ResponseWriter, req
 	}
 	writer.Header().Set(api.HistoryHeader, historyID.Header)
 	writeLines := func(ctx context.Context, output io.Writer) error {
-		err := handler.Cluster.ScanUndeliveredMessages(ctx, run, step, func(message *pb.Message) error {
-			line := convertMessage(ids[message.GetKey().GetRecipient()], message.ConvertToInboxMessage())
-			if err := encodeJSON(output, line); err != nil {
+		writeLine := func(recipientID string, message *pb.Message) error {
+			if err := encodeJSON(output, convertMessage(recipientID, message.ConvertToInboxMessage())); err != nil {
 				return err
 			}
 			_, err := io.WriteString(output, "\n")
 			return err
-		})
+		}
+		var err error
+		if run.GetSpec().HasBirths() {
+			err = handler.Cluster.ScanUndeliveredEnvelopes(ctx, run, step, writeLine)
+		} else {
+			err = handler.Cluster.ScanUndeliveredMessages(ctx, run, step, func(message *pb.Message) error {
+				return writeLine(ids[message.GetKey().GetRecipient()], message)
+			})
+		}
 		if err != nil {
 			return explainScanError(err, step)
 		}

@@ -129,6 +129,11 @@ func (handler *handler) findLife(
 }
 
 func (handler *handler) serveAgentIDs(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	if isInherited, err := parseBoolParameter(request, "inherited"); err != nil {
+		return err
+	} else if isInherited {
+		return handler.serveInheritedIDs(writer, request, run)
+	}
 	if run.GetSpec().HasBirths() {
 		return handler.serveExistingIDs(writer, request, run)
 	}

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
@@ -64,12 +63,18 @@ func (cluster *Cluster) findChildren(ctx context.Context, uid world.RunUID, ids 
 
 // findFirstSteps answers a pb.FindAgentsRequest with has_births.
 func (cluster *Cluster) findFirstSteps(
-	ctx context.Context, uid world.RunUID, initialIDs world.AgentIDs, ids []string,
+	ctx context.Context, request *pb.FindAgentsRequest, initialIDs world.AgentIDs,
 ) ([]int32, error) {
+	uid, ids := world.RunUID(request.GetRunUid()), request.GetIds()
+	inheritedIDs, err := cluster.GetInheritedIDs(ctx, uid, request.GetInheritedIdCount())
+	if err != nil {
+		return nil, err
+	}
 	results := make([]int32, len(ids))
 	var childIDs []string
 	for _, id := range ids {
-		if _, isInitial := initialIDs.FindIndex(id); !isInitial {
+		_, isInherited := slices.BinarySearch(inheritedIDs, id)
+		if _, isInitial := initialIDs.FindIndex(id); !isInitial && !isInherited {
 			childIDs = append(childIDs, id)
 		}
 	}
@@ -130,50 +135,4 @@ func (cluster *Cluster) CountStepsUpTo(ctx context.Context, run *pb.Run, lastSte
 
 func newOutsideLifeError(id string, step world.Step) error {
 	return status.Errorf(codes.NotFound, "agent %.200q does not exist at step %d", id, step)
-}
-
-// mergeEnvelopes is mergeServedMessages for one recipient in a run with births. The index is ordered by the senders'
-// indexes, and has the messages to other ids of the same mailbox, so whole steps are read and sorted.
-//
-// In the cursor and in the result, a key has the message's ordinal among those of its step in place of a sender.
-func (cluster *Cluster) mergeEnvelopes(
-	ctx context.Context, request *pb.ReadMessagesRequest,
-) (_ *pb.MessageList, served []servedData, _ error) {
-	start, recipientID := request.GetCursors()[0], request.GetRecipientId()
-	cursor := &pb.MailboxKey{Recipient: int32(world.GetMailbox(recipientID)), Step: start.GetStep()}
-	var messages []world.Message
-	neededCount := int(start.GetSender()) + pb.MessagePageSize
-	for cursor != nil && (len(messages) < neededCount || world.Step(cursor.Step) <= messages[neededCount-1].Step) {
-		page, pageSources, err := cluster.mergeIndexPage(ctx, &pb.ReadMessagesRequest{
-			Run: request.GetRun(), Generation: request.GetGeneration(), LastStep: request.GetLastStep(),
-			Cursors: []*pb.MailboxKey{cursor},
-		})
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, message := range page {
-			if string(world.DecodeEnvelope(message.GetBody()).To) == recipientID {
-				messages = append(messages, world.Message{MessageKey: message.GetKey().GetMessageKey(),
-					Body: message.GetBody()})
-			}
-		}
-		slices.SortFunc(messages, world.CompareMessages)
-		messages, served, cursor = messages[:min(len(messages), neededCount)], append(served, pageSources...), nil
-		if len(page) == pb.MessagePageSize {
-			cursor = proto.CloneOf(page[len(page)-1].GetKey())
-			cursor.SendIndex++
-		}
-	}
-	list, ordinal := new(pb.MessageList), int32(0)
-	for index, message := range messages {
-		if ordinal++; index == 0 || message.Step != messages[index-1].Step {
-			ordinal = 0
-		}
-		if envelope := world.DecodeEnvelope(message.Body); index >= int(start.GetSender()) {
-			key := &pb.MailboxKey{Step: int32(message.Step), Sender: ordinal}
-			list.Messages = append(list.Messages,
-				&pb.Message{Key: key, From: string(envelope.From), Body: envelope.Body})
-		}
-	}
-	return list, served, nil
 }

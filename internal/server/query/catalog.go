@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,9 +33,16 @@ func (cluster *Cluster) ListRuns(ctx context.Context) ([]*pb.Run, error) {
 }
 
 // readAgentIDs avoids the bulk copies of a growing slice, which would hold up a garbage collection.
-func readAgentIDs(ctx context.Context, reader shardReader, uid world.RunUID) ([]string, error) {
-	chunks, count := [][]string(nil), 0
-	err := reader.ListAgentIDs(newShardRun(0, uid), newCallbackStream(ctx, func(chunk *pb.AgentIDs) error {
+// idTableKey selects the initial ids of a run, or with inheritedCount its inherited ones.
+type idTableKey struct {
+	uid            world.RunUID
+	inheritedCount int32
+}
+
+func readAgentIDs(ctx context.Context, reader shardReader, key idTableKey) ([]string, error) {
+	chunks, count, request := [][]string(nil), 0, newShardRun(0, key.uid)
+	request.InheritedIdCount = key.inheritedCount
+	err := reader.ListAgentIDs(request, newCallbackStream(ctx, func(chunk *pb.AgentIDs) error {
 		chunks, count = append(chunks, chunk.GetIds()), count+len(chunk.GetIds())
 		return nil
 	}))
@@ -47,15 +55,27 @@ func readAgentIDs(ctx context.Context, reader shardReader, uid world.RunUID) ([]
 
 // GetAgentIDs returns the ids of a visible run in id order. The slice is shared.
 func (cluster *Cluster) GetAgentIDs(ctx context.Context, uid world.RunUID) ([]string, error) {
-	if ids, ok := cluster.idTables.Get(uid); ok {
+	return cluster.getIDTable(ctx, idTableKey{uid: uid})
+}
+
+// GetInheritedIDs is GetAgentIDs for the count ids that a fork with births has inherited.
+func (cluster *Cluster) GetInheritedIDs(ctx context.Context, uid world.RunUID, count int32) ([]string, error) {
+	if count == 0 {
+		return nil, nil
+	}
+	return cluster.getIDTable(ctx, idTableKey{uid, count})
+}
+
+func (cluster *Cluster) getIDTable(ctx context.Context, key idTableKey) ([]string, error) {
+	if ids, ok := cluster.idTables.Get(key); ok {
 		return ids, nil
 	}
 	// One load serves all callers, so no single caller may cancel it.
-	load := cluster.idLoads.DoChan(uid.String(), func() (any, error) {
+	load := cluster.idLoads.DoChan(fmt.Sprint(key), func() (any, error) {
 		ids, err := readShard(context.WithoutCancel(ctx), cluster, 0, idTransferTimeout,
-			func(ctx context.Context, reader shardReader) ([]string, error) { return readAgentIDs(ctx, reader, uid) })
+			func(ctx context.Context, reader shardReader) ([]string, error) { return readAgentIDs(ctx, reader, key) })
 		if err == nil {
-			cluster.cacheAgentIDs(uid, ids)
+			cluster.cacheAgentIDs(key, ids)
 		}
 		return ids, err
 	})
@@ -67,8 +87,8 @@ func (cluster *Cluster) GetAgentIDs(ctx context.Context, uid world.RunUID) ([]st
 	}
 }
 
-func (cluster *Cluster) cacheAgentIDs(uid world.RunUID, ids []string) {
-	cluster.idTables.Add(uid, ids)
+func (cluster *Cluster) cacheAgentIDs(key idTableKey, ids []string) {
+	cluster.idTables.Add(key, ids)
 	idCount := 0
 	for _, cached := range slices.Backward(cluster.idTables.Values()) { // from the newest
 		if idCount >= maxCachedIDCount {

@@ -51,7 +51,7 @@ type Cluster struct {
 	fallbacks sync.Map
 
 	// The ids of a UID never change, so idTables needs no invalidation.
-	idTables *lru.Cache[world.RunUID, []string]
+	idTables *lru.Cache[idTableKey, []string]
 	idLoads  singleflight.Group
 
 	histories *lru.Cache[world.RunUID, checkedHistory]
@@ -67,7 +67,7 @@ type Cluster struct {
 // New returns the view of the cluster from one node.
 func New(config Config) *Cluster {
 	// lru.New fails only for a size below 1.
-	idTables, _ := lru.New[world.RunUID, []string](maxCachedIDTables)
+	idTables, _ := lru.New[idTableKey, []string](maxCachedIDTables)
 	histories, _ := lru.New[world.RunUID, checkedHistory](maxCachedHistories)
 	unreachedTimes, _ := lru.New[string, time.Time](maxCachedPollCount)
 	return &Cluster{

@@ -31,8 +31,7 @@ func (service LookupService) FindAgents(
 	}
 	response := new(pb.FindAgentsResponse)
 	if request.GetHasBirths() {
-		response.Agents, err = service.Cluster.findFirstSteps(ctx, world.RunUID(request.GetRunUid()), ids,
-			request.GetIds())
+		response.Agents, err = service.Cluster.findFirstSteps(ctx, request, ids)
 		return response, err
 	}
 	for _, id := range request.GetIds() {

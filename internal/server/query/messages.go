@@ -104,7 +104,7 @@ func (cluster *Cluster) readMessagesAfter(
 	checkedOpenings := cluster.startCachedComparison(ctx, run)
 	request := &pb.ReadMessagesRequest{Run: newRecordSource(0, run), Cursors: cursors, LastStep: int32(lastStep)}
 	if run.GetSpec().HasBirths() {
-		request.RecipientId = recipientID
+		request.RecipientId, request.FirstStep = recipientID, run.GetSpec().GetFirstStep()
 	}
 	list, served, err := cluster.mergeServedMessages(ctx, request)
 	if err == nil {
@@ -140,7 +140,8 @@ func (cluster *Cluster) ReadInbox(
 }
 
 // ScanUndeliveredMessages visits the messages that were sent by step and that no call up to step has received, by
-// recipient and then in the order of an inbox. Every agent must have saved step.
+// recipient and then in the order of an inbox. Every agent must have saved step. With births, step must be the
+// run's first, whose messages are stored by index as in any fork.
 func (cluster *Cluster) ScanUndeliveredMessages(
 	ctx context.Context, run *pb.Run, step world.Step, visit func(*pb.Message) error,
 ) error {

@@ -118,7 +118,7 @@ func removeWorkerAccounts(runs ...*pb.Run) {
 
 func (server *server) ListAgentIDs(run *pb.ShardRun, stream rpc.ShardService_ListAgentIDsServer) error {
 	return server.readImmutable(stream.Context(), run, func(local *store.Store) error {
-		return local.ListAgentIDs(getUID(run), stream.Send)
+		return local.ListIDs(getUID(run), int(run.GetInheritedIdCount()), stream.Send)
 	})
 }
 

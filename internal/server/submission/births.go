@@ -2,6 +2,7 @@ package submission
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,12 +13,15 @@ import (
 
 // initialNames checks the ids in the initial states of a run with births. It stays empty for another run.
 type initialNames struct {
-	ids      world.AgentIDs
-	followed map[string]struct{}
+	ids, inherited world.AgentIDs
+	followed       map[string]struct{}
 }
 
 // addAgent takes the agents in id order.
 func (names *initialNames) addAgent(spec *pb.RunSpec, initial *pb.InitialAgent) error {
+	if initial.GetIsRemoved() && (!spec.HasBirths() || initial.GetIdleSteps() > 0) {
+		return errors.New("is_removed needs max_agents, and excludes idle_steps")
+	}
 	if !spec.HasBirths() {
 		return nil
 	}
@@ -35,9 +39,39 @@ func (names *initialNames) addAgent(spec *pb.RunSpec, initial *pb.InitialAgent) 
 	return nil
 }
 
-func (names *initialNames) checkFollowed() error {
+// addInherited takes the inherited ids in order, after the last agent.
+func (names *initialNames) addInherited(spec *pb.RunSpec, ids []string) error {
+	for _, id := range ids {
+		count := len(names.inherited)
+		switch _, isInitial := names.ids.FindIndex(id); {
+		case len(names.ids) < int(spec.GetAgentCount()) || count == int(spec.GetInheritedIdCount()):
+			return errors.New("must follow the last agent, and number inherited_id_count")
+		case isInitial || id == "" || len(id) > world.MaxIDBytes || count > 0 && id <= names.inherited[count-1]:
+			return fmt.Errorf("id %.140q is out of order, too long, or that of an agent", id)
+		case spec.CouldSpawn(id):
+			return fmt.Errorf("a child of a later step could get the id %q, so the fork must keep that agent", id)
+		}
+		names.inherited = append(names.inherited, id)
+	}
+	return nil
+}
+
+// buildIDsCommand stages ids on shard 0, from the index first.
+func buildIDsCommand(entry *pb.Run, shard, first int, ids []string) *pb.Command {
+	if shard != 0 {
+		return nil
+	}
+	return wrapStage(&pb.StageAgents{Batch: &pb.RecordBatch{RunUid: entry.GetUid()}, FirstAgent: int32(first),
+		Ids: ids})
+}
+
+func (names *initialNames) checkComplete(spec *pb.RunSpec) error {
+	if count := spec.GetInheritedIdCount(); len(names.inherited) != int(count) {
+		return fmt.Errorf("received %d inherited ids, but inherited_id_count is %d", len(names.inherited), count)
+	}
 	for id := range names.followed {
-		if _, exists := names.ids.FindIndex(id); !exists {
+		_, isInherited := names.inherited.FindIndex(id)
+		if _, exists := names.ids.FindIndex(id); !exists && !isInherited {
 			return fmt.Errorf("follows lists %q, which is not the id of an agent", id)
 		}
 	}

@@ -64,7 +64,7 @@ func stageHistory(ctx context.Context, catalog Catalog, entry *pb.Run, reader *b
 	}
 	// A shard ignores a record that is not its agent's next step, as after a rollback of that shard.
 	progress, err := catalog.GetProgress(ctx, entry)
-	stepCount := stager.stepCount - int64(entry.CountIDs(progress))
+	stepCount := stager.stepCount - int64(entry.GetSpec().GetAgentCount()+progress.GetBirthCount())
 	if err == nil && (progress.GetSavedSteps() != stepCount || progress.GetMinStep() < reader.Header.GetMinStep()) {
 		err = status.Errorf(codes.Unavailable, "the shards saved %d of %d steps", progress.GetSavedSteps(), stepCount)
 	}

@@ -152,11 +152,8 @@ func applyBudget(entry *pb.Run, budget map[string]float64, explicitKeys []string
 }
 
 func formatForkAdvice(entry *pb.Run, progress *pb.Progress) string {
-	if entry.GetSpec().HasBirths() {
-		return "use another run id"
-	}
 	return fmt.Sprintf("use another run id, and to continue from the saved steps, "+
-		"replace agents with `from: {run: %s, step: %d}`", entry.GetName(), progress.GetMinStep())
+		"replace agents with `from: {run: %s, step: %d}`", entry.GetName(), entry.GetCompleteStep(progress))
 }
 
 // classifyDifferences describes the changes of fixed settings, and of those that can change answers.

@@ -102,6 +102,18 @@ func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBu
 				batch, batchBytes = batch[:0], 0
 			}
 		}
+		if ids := request.GetInheritedIds(); len(ids) > 0 {
+			first := agentCount + len(names.inherited)
+			if err := names.addInherited(spec, ids); err != nil {
+				return nil, status.Errorf(codes.InvalidArgument, "inherited_ids: %v", err)
+			}
+			if err := handle(func(shard, _ int) *pb.Command {
+				return buildIDsCommand(entry, shard, first,
+					ids)
+			}); err != nil {
+				return nil, err
+			}
+		}
 		if err := messages.addMessages(request.GetCarriedMessages()); err != nil {
 			return nil, err
 		}
@@ -116,7 +128,7 @@ func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBu
 		return nil, status.Errorf(codes.InvalidArgument, "received %d agents, but agent_count is %d",
 			agentCount, spec.GetAgentCount())
 	}
-	if err := names.checkFollowed(); err != nil {
+	if err := names.checkComplete(spec); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return digest.Sum(), nil
@@ -139,7 +151,7 @@ func validateAttributes(spec *pb.RunSpec, index world.AgentIndex, initial *pb.In
 func convertAgent(spec *pb.RunSpec, initial *pb.InitialAgent, previousID string) (world.Agent, error) {
 	agent := world.Agent{
 		ID: initial.GetId(), Position: world.Position{X: initial.GetX(), Y: initial.GetY()},
-		Public: initial.GetPublic(), Private: initial.GetPrivate(),
+		Public: initial.GetPublic(), Private: initial.GetPrivate(), IsRemoved: initial.GetIsRemoved(),
 	}
 	if err := settings.ValidateAgent(spec.GetRules(), &agent); err != nil {
 		return agent, err
@@ -173,7 +185,7 @@ func buildInitialRecord(spec *pb.RunSpec, index world.AgentIndex, agent *world.A
 		Public: world.Value{Step: step, Bytes: agent.Public}, Private: world.Value{Step: step, Bytes: agent.Private},
 	}
 	if spec.HasBirths() {
-		record.ID = []byte(agent.ID)
+		record.ID, record.IsRemoved = []byte(agent.ID), agent.IsRemoved
 	}
 	if agent.Idle != nil {
 		record.Idle = *agent.Idle

@@ -27,17 +27,26 @@ func (store *Store) GetRewindGeneration(uid world.RunUID) (generation uint64, er
 // ListAgentIDs passes the run's ids to send, in id order and in chunks.
 // Until all are staged, it returns ErrNotSaved and sends nothing.
 func (store *Store) ListAgentIDs(uid world.RunUID, send func(*pb.AgentIDs) error) error {
+	return store.ListIDs(uid, 0, send)
+}
+
+// ListIDs is ListAgentIDs, unless inheritedCount is positive. It then lists the inherited ids, which follow the others.
+func (store *Store) ListIDs(uid world.RunUID, inheritedCount int, send func(*pb.AgentIDs) error) error {
 	return store.useRun(uid, func(run *run) error {
+		first, end := 0, run.agentCount
+		if inheritedCount > 0 {
+			first, end = end, end+inheritedCount
+		}
 		// Chunks are staged in any order, so only a whole pass shows that none is missing.
-		if err := store.visitAgentIDs(run, func(*pb.AgentIDs) error { return nil }); err != nil {
+		if err := store.visitAgentIDs(run, first, end, func(*pb.AgentIDs) error { return nil }); err != nil {
 			return err
 		}
-		return store.visitAgentIDs(run, send)
+		return store.visitAgentIDs(run, first, end, send)
 	})
 }
 
-func (store *Store) visitAgentIDs(run *run, visit func(*pb.AgentIDs) error) error {
-	for first := 0; first < run.agentCount; {
+func (store *Store) visitAgentIDs(run *run, first, end int, visit func(*pb.AgentIDs) error) error {
+	for first < end {
 		chunk := new(pb.AgentIDs)
 		err := store.readRun(run, noSteps, func(*pebble.DB) error {
 			return store.readVerifiedMessage(makeIDsKey(run.uid, world.AgentIndex(first)), chunk)

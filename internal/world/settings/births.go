@@ -1,6 +1,8 @@
 package settings
 
 import (
+	"cmp"
+
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
@@ -8,9 +10,11 @@ import (
 func validateMaxAgents(spec *pb.RunSpec) error {
 	switch {
 	case !spec.HasBirths():
-		return nil
-	case spec.GetFirstStep() > 0 || spec.GetOrigin() != nil || spec.GetReusedRun() != "":
-		return NewKeyError("max_agents", "cannot be combined with from")
+		return CheckRange("inherited_id_count", spec.GetInheritedIdCount(), 0, 0)
+	case spec.GetReusedRun() != "":
+		return NewKeyError("max_agents", "cannot be combined with from.reuse")
 	}
-	return CheckRange("max_agents", spec.GetMaxAgents(), max(1, spec.GetAgentCount()), world.MaxAgentCount)
+	return cmp.Or(CheckRange("inherited_id_count", spec.GetInheritedIdCount(), 0, world.MaxAgentCount),
+		CheckRange("max_agents", spec.GetMaxAgents(), max(1, spec.GetAgentCount()+spec.GetInheritedIdCount()),
+			world.MaxAgentCount))
 }
