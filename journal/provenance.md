@@ -54,6 +54,11 @@ lowers `min_step` before any call. The same bound lets a fork keep reusing the s
 The fork's one call is an ordinary call of a step that it then copies after all. Saving that response would save a call, but a fork without
 edits would differ from its origin under a nondeterministic model.
 
+A test by another model found that a fork that began during a gateway's fallback kept the fallback as its first name, beside copied steps of the
+right model. A fork with `reuse` now inherits its origin's names, for any URL. Two limits remain. An ordinary run that begins during a fallback
+treats the right model as the outage. A fork makes its one call only once, so if the code is edited later and every further step is a hit, the fork
+stays a pure run of the version that its status names.
+
 ## The Python hash
 
 It must be equal in every process and must not move when a step imports a module for the first time, or runs pause for nothing.

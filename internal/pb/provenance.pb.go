@@ -186,10 +186,11 @@ func (x *UnconfirmedURL) GetMayChange() bool {
 }
 
 type ServedModel struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	UrlDigest      uint64                 `protobuf:"fixed64,1,opt,name=url_digest,json=urlDigest,proto3" json:"url_digest,omitempty"`
-	RequestedModel string                 `protobuf:"bytes,2,opt,name=requested_model,json=requestedModel,proto3" json:"requested_model,omitempty"`
-	ServedModel    string                 `protobuf:"bytes,3,opt,name=served_model,json=servedModel,proto3" json:"served_model,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for a name that a fork with reuse has inherited. Each URL's first answer must be one of those.
+	UrlDigest      uint64 `protobuf:"fixed64,1,opt,name=url_digest,json=urlDigest,proto3" json:"url_digest,omitempty"`
+	RequestedModel string `protobuf:"bytes,2,opt,name=requested_model,json=requestedModel,proto3" json:"requested_model,omitempty"`
+	ServedModel    string `protobuf:"bytes,3,opt,name=served_model,json=servedModel,proto3" json:"served_model,omitempty"`
 	// The URL may use this name only while OpenAI.served_models lists it.
 	IsAlternative bool `protobuf:"varint,4,opt,name=is_alternative,json=isAlternative,proto3" json:"is_alternative,omitempty"`
 	// A resubmission has allowed a model change, and the URL has not answered requested_model since.

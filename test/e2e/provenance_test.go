@@ -182,6 +182,11 @@ func TestAnotherServedModelIsAnOutageUnlessItIsListed(t *testing.T) {
 	})
 	require.Equal(t, "running", run.getStatus().State)
 	require.Equal(t, 3, run.getStatus().SavedSteps)
+	fork := run.cluster.submitRun(t, run.writeEditedFork(path, 0), "--set=from.reuse=true", "--set=steps=2")
+	waitUntil(t, "the fork refuses the model too", func() bool {
+		return strings.Contains(fork.getStatus().LastError, `as "small" instead of "large-2"`)
+	})
+	require.Equal(t, 3, fork.getStatus().SavedSteps)
 	run.startSubmit(path, "--set=steps=2", "--set=model.openai.served_models=[small]").requireExit(0)
 	require.Equal(t, 3, strings.Count(run.waitAndExport(), `"model":"small"`))
 	require.Equal(t, []string{"served_model"}, run.listChangeKinds())

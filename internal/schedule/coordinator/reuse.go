@@ -86,6 +86,7 @@ type reuseState struct {
 func (core *Core) bindOrigin(entry *pb.Run) {
 	if name := entry.GetSpec().GetReusedRun(); name != "" && entry.GetReusedUid() == 0 {
 		entry.ReusedUid = core.catalog.FindVisible(name).GetSubmissionUID()
+		provenance.InheritServedModels(entry, core.catalog.FindVisible(name))
 	}
 }
 

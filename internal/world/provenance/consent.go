@@ -50,10 +50,16 @@ func ApplyResume(entry *pb.Run, allowsModelChange bool, progress *pb.Progress) e
 	return nil
 }
 
-// ApplySubmission prepares the entry of a new run.
+// ApplySubmission gives entry what the permission of request means for a new run too.
 func ApplySubmission(entry *pb.Run, request *pb.SubmitRequest) {
-	if request.GetAllowModelChange() && entry.GetSpec().GetReusedRun() != "" {
+	if !request.GetAllowModelChange() {
+		return
+	}
+	if entry.GetSpec().GetReusedRun() != "" {
 		getOrCreate(entry).MayCopyOtherVersions = true
+	}
+	for _, served := range entry.GetProvenance().GetServedModels() {
+		served.MayChange = !served.IsAlternative
 	}
 }
 
@@ -73,11 +79,9 @@ func ApplyResubmission(entry *pb.Run, previous *pb.Model, request *pb.SubmitRequ
 	}
 	// The names of the URLs that this change removes stay, for comparison with those of the new ones.
 	state.ServedModels = slices.DeleteFunc(state.ServedModels, func(served *pb.ServedModel) bool {
-		return !slices.Contains(urls, served.GetUrlDigest()) && !slices.Contains(previousURLs, served.GetUrlDigest())
+		digest := served.GetUrlDigest()
+		return digest != anyURL && !slices.Contains(urls, digest) && !slices.Contains(previousURLs, digest)
 	})
-	for _, served := range state.ServedModels {
-		served.MayChange = served.MayChange || isAllowed && !served.IsAlternative
-	}
 	state.UnconfirmedUrls = listUnconfirmedURLs(entry, previousURLs, isAllowed)
 	state.HasPendingReuse = state.HasPendingReuse && !isAllowed
 

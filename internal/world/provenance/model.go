@@ -1,8 +1,11 @@
 package provenance
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 )
@@ -10,6 +13,9 @@ import (
 // maxServedModelCount bounds Provenance.ServedModels, since every agent may request another model. Once it is full, a
 // further model must be answered under its own name, or under one of model.openai.served_models.
 const maxServedModelCount = 1024
+
+// anyURL is the ServedModel.UrlDigest of a name that a fork has inherited.
+const anyURL = 0
 
 // findServedModels returns the first answer of the responder's URL to its requested model, or nil, and whether that
 // URL has used the responder's name as an alternative.
@@ -27,6 +33,33 @@ func findServedModels(run *pb.Run, responder *pb.Responder) (first *pb.ServedMod
 	return first, hasAlternative
 }
 
+// InheritServedModels gives a new fork with reuse the names of the steps that it may copy. Otherwise a fork that began
+// during a gateway's fallback would keep the fallback as its first name.
+func InheritServedModels(fork, origin *pb.Run) {
+	for _, served := range origin.GetProvenance().GetServedModels() {
+		inherited := &pb.ServedModel{
+			UrlDigest: anyURL, RequestedModel: served.GetRequestedModel(), ServedModel: served.GetServedModel(),
+		}
+		state := getOrCreate(fork)
+		if !slices.ContainsFunc(state.ServedModels, func(other *pb.ServedModel) bool {
+			return proto.Equal(other, inherited)
+		}) {
+			state.ServedModels = append(state.ServedModels, inherited)
+		}
+	}
+}
+
+// findInheritedModel returns an inherited name for the requested model, the responder's if possible, or nil.
+func findInheritedModel(run *pb.Run, responder *pb.Responder) (found *pb.ServedModel) {
+	for _, served := range run.GetProvenance().GetServedModels() {
+		if served.GetUrlDigest() == anyURL && served.GetRequestedModel() == responder.GetRequestedModel() &&
+			(found == nil || served.GetServedModel() == responder.GetServedModel()) {
+			found = served
+		}
+	}
+	return found
+}
+
 // isAllowedAlternative reports whether the user has declared the responder's name equivalent to first, which may be
 // nil. A listed name is equivalent to the requested one.
 func isAllowedAlternative(run *pb.Run, first *pb.ServedModel, responder *pb.Responder) bool {
@@ -41,6 +74,16 @@ func classifyModel(run *pb.Run, responder *pb.Responder) Decision {
 	}
 	first, hasAlternative := findServedModels(run, responder)
 	isFull := len(run.GetProvenance().GetServedModels()) >= maxServedModelCount
+	if first == nil {
+		inherited := findInheritedModel(run, responder)
+		isExpected := inherited.GetServedModel() == responder.GetServedModel()
+		if isExpected && isFull {
+			return Save
+		} else if inherited != nil && !isExpected && !inherited.GetMayChange() &&
+			!isAllowedAlternative(run, inherited, responder) {
+			return OtherModel
+		}
+	}
 	switch {
 	case first == nil && !isFull, first.GetMayChange():
 		return Add
@@ -80,10 +123,9 @@ func addModel(entry *pb.Run, responder *pb.Responder, progress *pb.Progress) {
 }
 
 func describeOtherModel(entry *pb.Run, address string, responder *pb.Responder) string {
-	expected := responder.GetRequestedModel()
-	if first, _ := findServedModels(entry, responder); first != nil {
-		expected = first.GetServedModel()
-	}
+	first, _ := findServedModels(entry, responder)
+	expected := cmp.Or(cmp.Or(first, findInheritedModel(entry, responder)).GetServedModel(),
+		responder.GetRequestedModel())
 	return fmt.Sprintf("%.200s answered model %q as %q instead of %q; to accept that, list it in "+
 		"model.openai.served_models", address, responder.GetRequestedModel(), responder.GetServedModel(), expected)
 }

@@ -197,3 +197,22 @@ func TestAForkReusesTheStepsBeforeAChangeOfItsOriginsSettings(t *testing.T) {
 	origin.Spec.Model.Version = "2"
 	require.Equal(t, []StepRange{{1, 10}}, ListSameModelRanges(fork, origin))
 }
+
+func TestAForkExpectsTheServedModelsOfItsOriginAtAnyURL(t *testing.T) {
+	origin := newRun(urlA)
+	requireAdded(t, origin, withModel(urlA, "large", "large-1"), nil)
+	for _, url := range []string{urlA, urlB} {
+		fork, fallback := newRun(url), withModel(url, "large", "small")
+		InheritServedModels(fork, origin)
+		resubmit(fork, false, url)
+		require.Equal(t, OtherModel, Classify(fork, fallback))
+		require.Contains(t, DescribeOutage(fork, fallback), `instead of "large-1"`)
+		allowed := proto.CloneOf(fork)
+		requireAdded(t, fork, withModel(url, "large", "large-1"), nil)
+		require.Empty(t, fork.GetModelChanges())
+
+		resubmit(allowed, true, url)
+		requireAdded(t, allowed, fallback, nil)
+		require.Len(t, allowed.GetModelChanges(), 1)
+	}
+}
