@@ -84,7 +84,7 @@ their recipient. **`diff`** matches agents by id, and holds one flag for each.
 | `reuse`, `plan`, `bench` | Refused. `reuse` must find the origin's record by id, and copy its children. The stub town has no births. |
 | Steps above `min_step` in a backup | They are recomputed after a restore. `backup/cut.go` would need the scoreboard's population. |
 | Balance | A town that descends from few agents uses few shards. A restore could spread the children that are born below the load's first step. |
-| Index limit | A shard with 10^7 / shard count indexes ignores a further birth, so the run stalls instead of pausing. |
+| Index limit | The run pauses once a shard has 10^7 / shard count indexes. No test reaches that. |
 | Cost of history | A fork lists its origin's ids, and `verify` its names, by reading from the first step. A replica loads 8 bytes for each life. |
 | Rollback of a named birth | A load detects it only within its window of steps. `verify` always does. |
 | Ties | Many agents at one point cost a linear search under `max_neighbors`, because the tree is ordered by index. |

@@ -15,3 +15,27 @@ func TestSeedsWithBirths(t *testing.T) {
 		string(selectionWake), deliveryEvent, inboxReadEvent, fastMoveEvent, followedEvent, carriedMessageEvent,
 	}))
 }
+
+// plantedBirthBugs are searched in the seeds with births. planted_rule_test.go has those of the scoreboard.
+var plantedBirthBugs = []plantedBug{
+	{
+		"births: parent before its child", "schedule/coordinator/births.go",
+		"if saved.IsBirth {\n\t\t\treturn 2 *", "if !saved.IsBirth {\n\t\t\treturn 2 *", "",
+	},
+	{
+		"births: dropped message to an unborn child", "schedule/coordinator/births.go",
+		"return !board.MayBeUnborn(envelope.To)", "return true", "(wrong inbox|missed wake|wrong input)",
+	},
+	{
+		"births: counters of a removed agent", "schedule/coordinator/births.go",
+		"remote.totals.replaceCounters(last.Step+1, counters, nil)", "", "wrong totals",
+	},
+	{
+		"births: ignored carried messages", "schedule/coordinator/births.go",
+		"remote.addCarriedKeys(remote.carriedKeys[agent])", "_ = agent", "(wrong inbox|missed wake)",
+	},
+	{
+		"births: budget that waits for an undecided result", "schedule/dispatch/births.go",
+		"call.isUndecided = true", "", "no progress",
+	},
+}

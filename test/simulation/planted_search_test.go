@@ -181,6 +181,8 @@ func runSeedForBug(bugName string, index uint64) (Result, error) {
 		return Run(firstMissingKeySeed+index, nil)
 	case "remote":
 		return Run(firstRemoteSeed+index, nil)
+	case "births":
+		return Run(firstBirthSeed+index, nil)
 	case "regions":
 		return Run(firstRegionSeed+index, nil)
 	default:

@@ -220,6 +220,11 @@ func (core *Core) observePopulation(run *activeRun, progress *pb.Progress) {
 		})
 	}
 	err := core.catalog.Get(run.uid).CheckMaxAgents(progress)
+	// A shard ignores a family for which it has no indexes.
+	if err == nil && len(load.values.agents) > world.MaxAgentCount-world.MaxSpawnCount*core.shardCount {
+		err = fmt.Errorf("one shard holds about %d agents, which is its limit, because a child stays on its parent's "+
+			"shard; continue in a fork, which spreads the agents again", world.MaxAgentCount/core.shardCount)
+	}
 	if err != nil && !run.isPaused && !run.hasEnded() {
 		core.pauseRun(run, err.Error(), nil)
 	}
