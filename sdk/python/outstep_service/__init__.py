@@ -8,6 +8,7 @@ from ._attempt import Attempt, get_attempt, raise_if_canceled, report_usage
 from ._command import serve_steps
 from ._protocol import (
     Agent,
+    Child,
     Idle,
     Message,
     Neighbor,
@@ -17,11 +18,13 @@ from ._protocol import (
     StepFunction,
     TemporaryError,
     create_random,
+    derive_child_id,
 )
 
 __all__ = [
     "Agent",
     "Attempt",
+    "Child",
     "Idle",
     "Message",
     "Neighbor",
@@ -31,6 +34,7 @@ __all__ = [
     "StepFunction",
     "TemporaryError",
     "create_random",
+    "derive_child_id",
     "get_attempt",
     "raise_if_canceled",
     "report_usage",

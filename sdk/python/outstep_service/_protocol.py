@@ -1,5 +1,6 @@
 """The types of the model protocol. At run time they are plain dictionaries with any keys."""
 
+import hashlib
 import random
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Literal, TypedDict
@@ -61,8 +62,8 @@ class Idle(_OptionalIdleKeys):
     steps: int
 
 
-class Response(TypedDict, total=False):
-    """The agent's next state. An omitted part of the state keeps its value."""
+class Child(TypedDict, total=False):
+    """A first state. An omitted position or room is the parent's new one."""
 
     x: int
     y: int
@@ -71,10 +72,17 @@ class Response(TypedDict, total=False):
     room: str | None
     follows: Sequence[str] | None
     counters: dict[str, int] | None
+
+
+class Response(Child, total=False):
+    """The agent's next state. An omitted part of the state keeps its value."""
+
     output: Any
     send: Sequence[Message]
     usage: dict[str, float]
     idle: Idle
+    spawn: Sequence[Child]
+    remove: bool
 
 
 StepFunction = Callable[[Request], Response | Awaitable[Response]]
@@ -87,3 +95,9 @@ class TemporaryError(Exception):
 def create_random(request: Request) -> random.Random:
     """Return a generator that yields the same numbers in every attempt at this agent step."""
     return random.Random(f"{request['seed']}/{request['step']}/{request['agent']['id']}")
+
+
+def derive_child_id(request: Request, index: int) -> str:
+    """Return the id of the child at `index` in the `spawn` of the response to `request`."""
+    key = f"{request['agent']['id']}\0{request['step']}\0{index}"
+    return f"{request['step']}-{hashlib.sha256(key.encode()).hexdigest()[:20]}"

@@ -1,7 +1,7 @@
 import json
 
 import pytest
-from outstep_service import create_random
+from outstep_service import create_random, derive_child_id
 from outstep_service.testing import create_request
 from service_process import StartService, read_reply
 
@@ -84,3 +84,7 @@ def test_service_runs_outside_the_main_thread(start_service: StartService) -> No
 
 def test_random_numbers_match_the_first_release() -> None:
     assert create_random(create_request("ada", seed=7, step=3)).getrandbits(32) == 848271170
+
+
+def test_child_id_equals_the_servers() -> None:
+    assert derive_child_id(create_request("ada", step=3), 1) == "3-28914df07988f90f5301"
