@@ -63,6 +63,8 @@ The expectation was that the rules for copies and for silent servers would go to
   A new cluster id does not help, since the removal notice has to cross it.
 - An old copy counts as a log if no witness runs. Waiting for every known server is what keeps it and a stale peer from continuing.
 
+Older entries call a quorum recovery a founding, and its proposer the founder.
+
 ## Checks
 
 `TestSeedsWithMissingVolumes` restarts a majority on empty directories, injects further faults, and returns the volumes. No shard may start an
