@@ -49,6 +49,8 @@ tls=(--tls-ca "$job_directory/server.pem")
 step_flags=(--export=ALL --overlap --nodes=1 --ntasks=1 "--cpus-per-task=$SLURM_CPUS_PER_TASK")
 server_hosts=("${hosts[@]:0:SERVER_COUNT}") server_pids=() worker_pids=() peers=""
 is_continued=false status="" lost_amounts="" limits=""
+# data_hosts has the nodes of the previous job until this one's have served the run. A directory may exist and be empty.
+data_hosts=""
 # known_limits has each amount that the run may have unless an operator has changed its budgets.
 known_limits=""
 
@@ -65,9 +67,9 @@ record_cluster() {
 	for file; do
 		identities+=" $(get_file_identity "$file") "
 	done
-	replace_file "$cluster_file" "$(printf 'previous_%s=%q\n' job_id "$SLURM_JOB_ID" hosts "${server_hosts[*]}" \
-		local_directory "$LOCAL_DIRECTORY" data_prefix "${data_prefix#"$PWD/"}" lost_amounts "$lost_amounts" \
-		backup_identities "$identities")"
+	replace_file "$cluster_file" "$(printf 'previous_%s=%q\n' job_id "$SLURM_JOB_ID" \
+		hosts "${data_hosts:-${server_hosts[*]}}" local_directory "$LOCAL_DIRECTORY" \
+		data_prefix "${data_prefix#"$PWD/"}" lost_amounts "$lost_amounts" backup_identities "$identities")"
 }
 
 # assign_hosts prints a node for each of the given nodes of an earlier job: the same one if this job has it.
@@ -116,7 +118,7 @@ load_previous_cluster() {
 	fi
 	echo "Continuing from $previous_data_prefix-*. To continue from the last backup instead, delete $cluster_file."
 	is_continued=true SERVER_COUNT=${#server_hosts[@]} LOCAL_DIRECTORY=$previous_local_directory
-	data_prefix=$previous_data_prefix lost_amounts=$previous_lost_amounts
+	data_prefix=$previous_data_prefix lost_amounts=$previous_lost_amounts data_hosts=$previous_hosts
 	record_cluster "$backup_file"
 }
 
@@ -216,6 +218,7 @@ wait_for_cluster() {
 		done
 		if ((SECONDS >= deadline)); then
 			tail "$job_directory"/*.log >&2
+			[[ -z $data_hosts ]] || echo "If these nodes lack the data, submit with --nodelist=${data_hosts// /,}." >&2
 			return 1
 		fi
 		! $is_continued || restart_steps
@@ -435,6 +438,7 @@ submit_with_ancestor
 known_limits=$limits
 # From here on, an error leaves the data directories, which may hold steps that the backup lacks.
 trap stop_steps EXIT
+data_hosts=""
 record_cluster "$backup_file"
 record_spending 'lost + max(limit, usage)' # No worker has started, so nothing was spent before.
 if [[ $(read_status_field state) == paused* ]]; then

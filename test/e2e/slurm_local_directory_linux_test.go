@@ -33,3 +33,21 @@ func TestASlurmJobOnOtherNodesKeepsTheStepsAndBudgetInLocalDirectory(t *testing.
 	require.Len(t, model.getCalls(), 3)
 	require.Equal(t, 2, model.getCalls()[2].Step, "the step of the last job's first call")
 }
+
+// A job that dies at its start can leave an empty directory on a new node, which the next job takes for a replica.
+func TestASlurmJobKeepsThePreviousNodesOnRecordUntilItsOwnServeTheRun(t *testing.T) {
+	site := newSlurmSite(t)
+	model, release := startHoldingModel(t, 2)
+	scenarioPath := model.writeScenario(t, 2, buildAgentLines(1)...)
+	job := site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 2)
+	site.killJob(job)
+	close(release)
+	site.startShell("-c", `echo previous_hosts='"a b c d"' >>town.cluster && source town.cluster &&
+		rm -r "${previous_data_prefix:?}"-*/* outstep-*`).requireExit(0)
+
+	job = site.startJob(scenarioPath, "town")
+	site.startShell("-c", "until grep -qs 'is empty' outstep-*/server-1.log; do sleep 0.1; done").requireExit(0)
+	site.killJob(job)
+	require.Equal(t, "a b c d\n", site.startShell("-c", "source town.cluster; echo $previous_hosts").requireExit(0))
+}
