@@ -55,9 +55,9 @@ The fork's one call is an ordinary call of a step that it then copies after all.
 edits would differ from its origin under a nondeterministic model.
 
 A test by another model found that a fork that began during a gateway's fallback kept the fallback as its first name, beside copied steps of the
-right model. A fork with `reuse` now inherits its origin's names, for any URL. Two limits remain. An ordinary run that begins during a fallback
-treats the right model as the outage. A fork makes its one call only once, so if the code is edited later and every further step is a hit, the fork
-stays a pure run of the version that its status names.
+right model. A fork with `reuse` now inherits its origin's names, for any URL. The same test extended a fork after an edit of the code, and got the
+old version's steps without any call, so a resubmission now repeats the fork's one call. A bare `resume` does not, since it also follows every budget pause.
+An ordinary run that begins during a fallback still treats the right model as the outage, until `served_models` lists it.
 
 ## The Python hash
 

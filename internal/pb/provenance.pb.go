@@ -39,6 +39,8 @@ type Provenance struct {
 	MayCopyOtherVersions bool `protobuf:"varint,5,opt,name=may_copy_other_versions,json=mayCopyOtherVersions,proto3" json:"may_copy_other_versions,omitempty"`
 	// The fork calls the model in place of the steps that another service version computed.
 	RecomputesOtherVersions bool `protobuf:"varint,6,opt,name=recomputes_other_versions,json=recomputesOtherVersions,proto3" json:"recomputes_other_versions,omitempty"`
+	// The fork has had no response since its latest resubmission, before which its code may have been edited.
+	HasStaleVersion bool `protobuf:"varint,9,opt,name=has_stale_version,json=hasStaleVersion,proto3" json:"has_stale_version,omitempty"`
 	// Only in the description that workers get: the fork is finding out its service version, and saves no response.
 	IsProbing     bool `protobuf:"varint,7,opt,name=is_probing,json=isProbing,proto3" json:"is_probing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -120,6 +122,13 @@ func (x *Provenance) GetMayCopyOtherVersions() bool {
 func (x *Provenance) GetRecomputesOtherVersions() bool {
 	if x != nil {
 		return x.RecomputesOtherVersions
+	}
+	return false
+}
+
+func (x *Provenance) GetHasStaleVersion() bool {
+	if x != nil {
+		return x.HasStaleVersion
 	}
 	return false
 }
@@ -338,7 +347,7 @@ var File_outstep_v1_provenance_proto protoreflect.FileDescriptor
 const file_outstep_v1_provenance_proto_rawDesc = "" +
 	"\n" +
 	"\x1boutstep/v1/provenance.proto\x12\n" +
-	"outstep.v1\"\xba\x03\n" +
+	"outstep.v1\"\xe6\x03\n" +
 	"\n" +
 	"Provenance\x12)\n" +
 	"\x10service_versions\x18\x01 \x03(\tR\x0fserviceVersions\x12>\n" +
@@ -347,7 +356,8 @@ const file_outstep_v1_provenance_proto_rawDesc = "" +
 	"\rserved_models\x18\x04 \x03(\v2\x17.outstep.v1.ServedModelR\fservedModels\x12*\n" +
 	"\x11has_pending_reuse\x18\b \x01(\bR\x0fhasPendingReuse\x125\n" +
 	"\x17may_copy_other_versions\x18\x05 \x01(\bR\x14mayCopyOtherVersions\x12:\n" +
-	"\x19recomputes_other_versions\x18\x06 \x01(\bR\x17recomputesOtherVersions\x12\x1d\n" +
+	"\x19recomputes_other_versions\x18\x06 \x01(\bR\x17recomputesOtherVersions\x12*\n" +
+	"\x11has_stale_version\x18\t \x01(\bR\x0fhasStaleVersion\x12\x1d\n" +
 	"\n" +
 	"is_probing\x18\a \x01(\bR\tisProbing\"N\n" +
 	"\x0eUnconfirmedURL\x12\x1d\n" +

@@ -145,7 +145,19 @@ func TestAForkCopiesOnlyTheStepsOfItsOwnServiceVersion(t *testing.T) {
 		require.Equal(t, origin.runCommand("export"), submitFork(origin).waitAndExport())
 		require.Len(t, model.getCalls(), 12+1)
 
+		extended := submitFork(origin, "--set=steps=1")
+		extend := func(step string) *process {
+			flags := []string{setLabel, "--set=from.reuse=true", "--set=steps=" + step}
+			extended.startSubmit(origin.writeEditedFork(path, 0), flags...).requireExit(0)
+			return extended.startCommand("wait")
+		}
+		extended.runCommand("wait")
+		extend("2").requireExit(0)
+		require.Len(t, model.getCalls(), 12+3)
+
 		model.version.Store("new")
+		extend("3").requireExit(1, `service version "new"`)
+		require.Equal(t, 6, extended.getStatus().SavedSteps)
 		fork := submitFork(origin)
 		fork.startCommand("wait").requireExit(1, `computed step 1 with service version "old"`)
 		require.Zero(t, fork.getStatus().SavedSteps)

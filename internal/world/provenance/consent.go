@@ -83,6 +83,8 @@ func ApplyResubmission(entry *pb.Run, previous *pb.Model, request *pb.SubmitRequ
 		return digest != anyURL && !slices.Contains(urls, digest) && !slices.Contains(previousURLs, digest)
 	})
 	state.UnconfirmedUrls = listUnconfirmedURLs(entry, previousURLs, isAllowed)
+	state.HasStaleVersion = entry.GetSpec().GetReusedRun() != "" && len(state.ServiceVersions) > 0 &&
+		entry.IsActive() && !state.MayCopyOtherVersions && !state.HasPendingReuse && state.PendingVersion == nil
 	state.HasPendingReuse = state.HasPendingReuse && !isAllowed
 
 	pending := state.PendingVersion

@@ -50,12 +50,14 @@ func listPeriods(run *pb.Run) (periods []period) {
 
 // NeedsProbe reports whether fork must make a call before it copies a step of origin.
 func NeedsProbe(fork, origin *pb.Run) bool {
-	return len(fork.GetProvenance().GetServiceVersions()) == 0 &&
+	state := fork.GetProvenance()
+	return (len(state.GetServiceVersions()) == 0 || state.GetHasStaleVersion()) &&
 		slices.ContainsFunc(listPeriods(origin), func(period period) bool { return period.version != "" })
 }
 
-// AddProbeResult gives a fork that has no service version that of responder, even if it is empty.
+// AddProbeResult precedes AddResponder. A fork that has no service version gets that of responder, even if it is empty.
 func AddProbeResult(fork *pb.Run, responder *pb.Responder) {
+	getOrCreate(fork).HasStaleVersion = false
 	if len(fork.GetProvenance().GetServiceVersions()) == 0 {
 		addVersion(fork, responder, nil)
 	}

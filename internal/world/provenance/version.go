@@ -47,7 +47,7 @@ func classifyVersion(run *pb.Run, responder *pb.Responder) Decision {
 	unconfirmed := findUnconfirmedURL(run, responder.GetUrlDigest())
 	isCurrent := slices.Contains(current, version) || hasVersionLabel(run) && slices.Contains(current, anyVersion)
 	switch {
-	case len(current) == 0 && run.GetProvenance().GetIsProbing():
+	case run.GetProvenance().GetIsProbing():
 		return Add
 	case unconfirmed == nil && (isCurrent || version == ""):
 		return Save
