@@ -566,6 +566,8 @@ components:
         budget: {type: object, additionalProperties: {type: number}, description: The current model.budget}
         rerun_usage: {type: object, additionalProperties: {type: number}, description: What verify --rerun has spent or reserved of each budget}
         service_versions: {type: array, items: {type: string}, description: The values of Outstep-Service-Version that the run saves now}
+        changed_settings: {type: array, items: {type: string}, description: "As in Submission, and only from a PUT that has changed any"}
+        kept_param_steps: {type: array, items: {type: integer}, description: "As in Submission, and only from a PUT that has kept any"}
         model_changes: {type: array, items: {$ref: "#/components/schemas/ModelChange"}}
         activity: {oneOf: [{$ref: "#/components/schemas/Activity"}, {type: "null"}]}
     ModelChange:

@@ -49,6 +49,7 @@ func TestAScenarioInJSONHasTheRulesOfTheCommand(t *testing.T) {
 	require.Equal(t, http.StatusOK, status, body)
 	require.Equal(t, labeledStatus{requested.id, "completed", map[string]string{"variant": "8"}},
 		parseJSON[labeledStatus](t, body))
+	require.Contains(t, body, `"changed_settings":["labels.variant changed from \"7\" to \"8\""]`)
 
 	status, body = cluster.putScenario(t, requested.id+"?new=true", scenario)
 	require.Equal(t, http.StatusBadRequest, status, body)

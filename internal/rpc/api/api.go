@@ -91,6 +91,9 @@ type RunStatus struct {
 	ModelChanges     []ModelChange `json:"model_changes"`
 	// ServiceVersions has the values of Outstep-Service-Version that the run saves now.
 	ServiceVersions []string `json:"service_versions"`
+	// These two are those of Submission, and are only in the answer to a resubmission in JSON.
+	ChangedSettings []string `json:"changed_settings,omitempty"`
+	KeptParamSteps  []int32  `json:"kept_param_steps,omitempty"`
 	// TimeFraction is the result of EstimateTimeFraction.
 	TimeFraction float64 `json:"time_fraction"`
 	// PauseStep, unless 0, is the step at which every agent stops.

@@ -99,5 +99,10 @@ func (handler *handler) submitScenario(
 	if err != nil {
 		return err
 	}
-	return handler.serveStatus(writer, request, run)
+	status, err := handler.getStatus(ctx, run)
+	if err != nil {
+		return err
+	}
+	status.ChangedSettings, status.KeptParamSteps = result.ChangedSettings, result.KeptParamSteps
+	return writeJSON(writer, status)
 }
