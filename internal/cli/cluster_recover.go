@@ -51,6 +51,8 @@ Without a terminal, --yes is required.`,
 		if len(lostIDs) > 0 {
 			fmt.Fprintln(stdout, "Removed the lost servers. Never start them again.")
 			command.PrintErrln("Next, restore the redundancy with outstep cluster add.")
+		} else {
+			command.PrintErrln("Never start a server on one of the lost data directories again.")
 		}
 		if !waitForLeaders(ctx, cluster) {
 			command.PrintErrln("Some shard has no leader yet. To follow that: outstep cluster status")
