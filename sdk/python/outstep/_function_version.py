@@ -16,6 +16,8 @@ from outstep_service._version import _is_library
 
 _SCALAR_TYPES = (type(None), bool, int, float, complex, str, bytes, range)
 _UNBOUND = object()
+# These members of a class depend on its line number, or on whether its annotations were read.
+_IGNORED_MEMBERS = {"__firstlineno__", "__annotate_func__", "__annotations_cache__"}
 # The objects of the other modules hold a process's state, such as connections and its environment.
 _DATA_MODULES = sys.stdlib_module_names - {
     *("asyncio", "concurrent", "contextvars", "http", "logging", "multiprocessing", "os"),
@@ -99,7 +101,7 @@ class _Walker:
         elif isinstance(value, property):
             self._add_values(value.fget)
         elif isinstance(value, type) and _is_own_module(value.__module__):
-            members = [item for item in vars(value).items() if item[0] != "__firstlineno__"]
+            members = [item for item in vars(value).items() if item[0] not in _IGNORED_MEMBERS]
             self._add_values(value.__bases__, *members)
         elif isinstance(value, (type, ModuleType)):
             self._add_values(value.__name__)
