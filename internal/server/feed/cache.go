@@ -197,13 +197,8 @@ func (cache *pageCache) scanPages(ctx context.Context, latest *progress, key pag
 	return pages, nil
 }
 
-// removeFeed frees the pages of a feed whose context has ended.
-func (cache *pageCache) removeFeed(feedID uint64) {
+func (cache *pageCache) removeAllPages() {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	for _, key := range cache.pages.Keys() {
-		if key.feedID == feedID {
-			cache.pages.Remove(key)
-		}
-	}
+	cache.pages.Purge()
 }

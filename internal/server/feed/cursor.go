@@ -97,6 +97,9 @@ func (cursor *Cursor) ReadPage(ctx context.Context, timeout time.Duration) (*Pag
 		if cursor.read != nil {
 			change = cursor.read.done
 		}
+		if timeout <= 0 {
+			return nil, nil
+		}
 		if expiry == nil {
 			expiry = time.After(timeout)
 		}

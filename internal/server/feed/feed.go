@@ -116,11 +116,13 @@ func (hub *Hub) runFeed(key feedKey, feed *feed) {
 		contexts.Sleep(feed.ctx, minPollInterval)
 		hub.waitForChange(feed, current)
 	}
-	hub.pages.removeFeed(feed.id)
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
 	if hub.feeds[key] == feed {
 		delete(hub.feeds, key)
+	}
+	if len(hub.feeds) == 0 { // Otherwise its pages age out, since a search for them would block every viewer.
+		hub.pages.removeAllPages()
 	}
 }
 

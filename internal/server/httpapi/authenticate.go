@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
@@ -90,7 +91,7 @@ func (authenticator Authenticator) serveUntilRevoked(
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	defer time.AfterFunc(revocationInterval, func() {
-		for ticks := time.Tick(revocationInterval); ctx.Err() == nil; <-ticks {
+		for ; ctx.Err() == nil; contexts.Sleep(ctx, revocationInterval) {
 			if _, err := authenticator.findToken(ctx, tokenID); err != nil {
 				cancel(err)
 			}

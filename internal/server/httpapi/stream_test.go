@@ -130,6 +130,25 @@ func TestAStreamSendsEachStepOnceAllAgentsHaveSavedIt(t *testing.T) {
 	})
 }
 
+func TestAServerCarries4096StreamsBesideItsTransfers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, node := newReadingHandler(2)
+		viewers := make([]*viewer, 4096)
+		for index := range viewers {
+			viewers[index] = new(viewer).start(t, handler, "fields=x,y&first_step=6")
+		}
+		time.Sleep(time.Second)
+		require.Equal(t, api.CodeUnavailable, getOutcome(t, handler, newGetRequest(runPath+"/stream")))
+		require.Contains(t, getOutcome(t, handler, newGetRequest(runPath+"/snapshots/5")), "000001")
+		node.State.SetClocks(6)
+		changeRun(node, cancelRun)
+		require.Equal(t, formatEvents(6, 6, 0, 1)+endEvent, viewers[0].getEvents())
+		for _, other := range viewers {
+			require.Equal(t, viewers[0].getText(), other.getText())
+		}
+	})
+}
+
 func TestAnIdleStreamSendsACommentEvery15Seconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler, _ := newReadingHandler(4)
