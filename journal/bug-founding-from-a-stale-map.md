@@ -24,7 +24,7 @@ end the documented restart on copied directories and on replaced disks, and the 
 **Tests.** `TestMembership_StaleServerAndEmptyDisksWaitForTheOthers` and the random fault `stale servers alone` in the simulation, and
 `placement/holders_test.go`.
 
-`TestStaleServerAndEmptyDisksContinueNoOldHistory` shows what remains, and is expected to fail.
+`TestStaleServerAndEmptyDisksContinueNoOldHistory` covers the case that remained until the [majority rule](init-and-recover.md).
 
 ## The stale founding stopped the running group
 

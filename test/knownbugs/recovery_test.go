@@ -69,3 +69,37 @@ func TestOnlyARecoveryContinuesFromALaggingReplica(t *testing.T) {
 	require.Equal(t, expected, c.waitForBody(lost[0], "/v1/runs/town/snapshots/1"))
 	c.completeRun("town", scenario, "--set", "steps=5")
 }
+
+func TestDirectoriesThatReturnAfterARecoveryReplaceNoStep(t *testing.T) {
+	longtest.SkipIfShort(t)
+	const path = "/v1/runs/town/snapshots/5"
+	c := startCluster(t)
+	lost, survivor := c.Servers[:2], c.Servers[2]
+	scenario := buildScenario(buildAgents(1, nil), 1, startModel(t, respondRandomly).buildHTTPSettings(nil))
+	c.completeRun("town", scenario)
+	c.waitForBody(survivor, "/v1/runs/town/snapshots/1")
+	survivor.Terminate()
+	c.completeRun("town", scenario, "--set", "steps=20")
+	givenUp := c.waitForBody(lost[0], path)
+	cluster.Kill(lost...)
+	for _, server := range lost {
+		server.BackUpDisk()
+		server.SwapDisk()
+		server.EraseDisk()
+	}
+	c.startAndRecover(survivor, lost[0], lost[1])
+	c.completeRun("town", scenario, "--set", "steps=5")
+	expected := c.waitForBody(survivor, path)
+	require.NotEqual(t, givenUp, expected)
+
+	cluster.Kill(lost...)
+	for _, server := range lost {
+		server.SwapDisk()
+		server.Start()
+		require.NotZero(t, server.WaitForExit())
+		require.Contains(t, server.ReadLog(), "the saved history has diverged")
+		server.SwapDisk()
+	}
+	c.startProcesses(lost...)
+	require.Equal(t, expected, c.waitForBody(survivor, path))
+}
