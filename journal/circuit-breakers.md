@@ -42,6 +42,13 @@ that lockstep never makes. The ledger keeps references instead, at 4 numbers for
 
 - A step waited for its witness at a fixed interval. Under a fault of 400 ms in every 700 ms, each replay then fell between two faults and
   each attempt within one, and healthy steps were skipped in 2 of 192 cases. The interval is now random.
+- p^n presumes independent attempts. A model tester put a round-robin balancer with one broken backend of two behind the URL. Replays and
+  attempts alternated, so a healthy step was skipped after 6 s. Bursts of consecutive attempts pass the broken backends, for 3 more calls
+  in a stalled crowd. A fair coin between replay and attempt would hold against any pattern, but needs about 80 calls.
+- A fork that reused all other steps had no success and no input to replay, so it paused at the step that its origin had skipped. A reused
+  step can now be replayed, and a run that has never been served tries one replay before it pauses.
+- A step whose newest witness had run on a lost worker never asked for another, and stalled its run. A simulation seed found it.
+- Cached replays lowered the mean latency that they were compared with. They no longer count, and the ledger has the expected latency.
 - The end of an outage reset all own failures. With half of the agents failing, false outages recurred, and the run made 65,680 calls
   in 10 minutes without a pause. An outage can cause only one own failure, so it now takes back one.
 - Steps without a witness retried after their backoff. 1,000 failing steps then made up to 126 attempts each. They now wait for one.
@@ -62,7 +69,8 @@ The first probes joined the end of the rotation and were never sent, because age
 
 ## Costs
 
-A step that fails in a stalled crowd takes about 17 attempts and 12 replays, where the pause took 5 attempts. If half of 2,000 agents
+A step that fails in a stalled crowd takes about 20 attempts and 12 replays. The pause for invalid responses presumes no unobserved failure,
+and takes about 10 and 5, where it took 5 attempts. If half of 2,000 agents
 get invalid responses at one step, the pause takes up to 41 attempts at each instead of 5. Without a skip left, p is capped at 0.3 for
 invalid responses, which bounds that.
 

@@ -267,7 +267,7 @@ func TestInvalidResponsesToOneStepPauseTheRunUntilResume(t *testing.T) {
 	calls := slices.DeleteFunc(model.getCalls(), func(call *call) bool {
 		return call.Agent.ID != "a01" || call.Step != 2
 	})
-	require.InDelta(t, 15, len(calls), 5, "5 attempts, and the own failures that so few other calls require")
+	require.InDelta(t, 11, len(calls), 4, "5 own failures, a burst of 1, and the attempts without a witness")
 	require.Equal(t, calls[len(calls)-1].body+"\n", run.runCommand("input", "a01", "2", "--json"))
 	require.Contains(t, run.runCommand("status"), `{"x":77,"output":"\u009b2J"}`)
 	require.NotContains(t, run.runCommand("status", "--json"), "\u009b")

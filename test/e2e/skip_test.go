@@ -94,6 +94,35 @@ func TestStepsThatAlwaysFailAreSkippedUpToTheLimitAlsoAfterARestart(t *testing.T
 	require.GreaterOrEqual(t, fork.countReusedSteps(), 2*6)
 }
 
+func TestAForkThatReusesAllOtherStepsSkipsTheSameStep(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	// The first step of the first agent is the fork's probe for the service version.
+	for faultyStep, version := range map[int]string{3: "v1", 4: ""} {
+		t.Run(fmt.Sprint(faultyStep), func(t *testing.T) {
+			t.Parallel()
+			model := startModel(t, func(call *call) {
+				if version != "" {
+					call.Header().Set("Outstep-Service-Version", version)
+				}
+				if call.Agent.ID == "a00" && call.Step == faultyStep {
+					call.sendResponse(http.StatusOK, "no action")
+				} else {
+					respondWithInputDigest(call)
+				}
+			})
+			cluster, path := getSharedCluster(t, 3), model.writeScenario(t, 6, buildAgentLines(4)...)
+			addSettings(t, path, "lookahead: 1")
+			origin := cluster.submitRun(t, path, "--set", "model.max_skipped_steps=1")
+			origin.runCommand("wait")
+			fork := cluster.submitRun(t, origin.writeForkScenario(path, 2),
+				"--set", "from.reuse=true", "--set", "model.max_skipped_steps=1")
+			fork.runCommand("wait")
+			require.Equal(t, 1, fork.countSkippedSteps())
+			require.Equal(t, 4*4-1, fork.countReusedSteps())
+		})
+	}
+}
+
 func TestAnOutageOfAnyStatusPausesNoRunAndGetsFewCalls(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()

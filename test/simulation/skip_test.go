@@ -42,3 +42,19 @@ func TestSeedsWithSkippedSteps(t *testing.T) {
 		})
 	}
 }
+
+var plantedSkipBugs = []scriptedBug{
+	{
+		"skip beyond the limit", "ownfailures.go", "return remainingCount > 0", "return true",
+		"simulation", "TestSeedsWithSkippedSteps",
+	},
+	{
+		"skip without a proof", "ownfailures.go", "	route, ok := run.routes.FindRoute(failed.endpoint)\n",
+		"	route, ok := run.routes.FindRoute(failed.endpoint)\nif run.hasSkipLeft() { retry.skipError = \"x\" }\n",
+		"simulation", "TestSeedsWithSkippedSteps",
+	},
+}
+
+func TestPlantedSkipBugsAreCaught(t *testing.T) {
+	requireBugsFailTheirTests(t, "schedule/dispatch/", "outstep/test/", plantedSkipBugs)
+}

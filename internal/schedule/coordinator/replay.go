@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/dispatch"
@@ -34,6 +35,21 @@ func (task *Task) keepInput() {
 		kept.Remote.InboxCursor = pb.NewMailboxKey(task.Agent, remote.InboxCursor)
 	} else if len(remote.Inbox) > 0 {
 		kept.Remote.InboxCursor = pb.NewMailboxKey(task.Agent, remote.Inbox[0].MessageKey)
+	}
+}
+
+// keepReusedInput takes a hit. A fork whose only call is that of a step that always fails needs a replay too.
+func (run *activeRun) keepReusedInput(lookup *Lookup, latency time.Duration) {
+	if kept := run.schedule.AddReusedInput(lookup.AgentStep, latency); kept != nil {
+		task := Task{
+			Start: dispatch.Start{AgentStep: lookup.AgentStep, KeptInput: kept}, IDs: run.load.ids,
+			State: lookup.State, Private: lookup.Private, Neighbors: slices.Clone(lookup.Neighbors),
+			Remote: lookup.Remote,
+		}
+		if run.load.values.hasBirths() {
+			run.load.values.copyIDs(&task)
+		}
+		task.keepInput()
 	}
 }
 

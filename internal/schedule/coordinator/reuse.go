@@ -64,6 +64,8 @@ type Answer struct {
 	IsFinal bool
 	// Record is the fork's encoded record, or nil if the step needs a call.
 	Record []byte
+	// Latency is that of the origin's record.
+	Latency time.Duration
 }
 
 // reuseState belongs to a run's final load, since only a loaded run has ready steps.
@@ -72,9 +74,10 @@ type reuseState struct {
 	description, origin *pb.Run
 	ranges              []provenance.StepRange
 	// probe is zero, or a step that has been released to learn the service version.
-	probe        world.AgentStep
-	isLookingUp  bool
-	failureCount int
+	probe              world.AgentStep
+	replacedProbeCount int
+	isLookingUp        bool
+	failureCount       int
 	// originLoadDeadline is 0 unless the origin is loading. It needs no timer, since an idle feed repeats its progress.
 	originLoadDeadline time.Duration
 	// latest is the result, without answers, of the batch whose LowestClock was latestClock.
@@ -204,6 +207,7 @@ func (core *Core) applyAnswers(run *activeRun, lookups []Lookup, answers []Answe
 		case answers[index].Record == nil:
 			run.schedule.ReleaseWithheldStep(step.Agent)
 		default:
+			run.keepReusedInput(&lookups[index], answers[index].Latency)
 			batch := run.load.feeds[step.Agent.GetShard(core.shardCount)].spans.getOpenBatch()
 			batch.records, batch.lastStep = append(batch.records, answers[index].Record...), step
 		}

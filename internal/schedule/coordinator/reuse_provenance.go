@@ -28,9 +28,17 @@ func (run *activeRun) setProbing(isProbing bool) {
 	run.description.Provenance.IsProbing = isProbing
 }
 
-// startProbe reports whether it has released a step. A probe whose step was skipped is replaced.
+// After maxReplacedProbeCount steps have failed, the settings are a likelier cause, and the last one pauses the run.
+const maxReplacedProbeCount = 3
+
+// startProbe reports whether it has released a step. A probe whose step was skipped or has failed is replaced.
 func (run *activeRun) startProbe() (hasStarted bool) {
 	state := run.reuse
+	if state.probe.Step != 0 && state.replacedProbeCount < maxReplacedProbeCount &&
+		run.schedule.IsDelayed(state.probe) {
+		state.replacedProbeCount++
+		run.endProbe()
+	}
 	if len(run.heldResults) == 0 && (state.probe.Step == 0 || !run.schedule.IsUnsaved(state.probe)) {
 		run.schedule.TakeLookups(world.MaxStep, func(step world.AgentStep) bool {
 			state.probe, hasStarted = step, true

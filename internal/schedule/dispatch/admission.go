@@ -80,6 +80,9 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		HasPrefixCache: run.ready.ReliesOnCache(), ModelLatency: report.GetModelLatency(),
 		OutputTokenCount: report.GetUsage()[pb.CompletionTokensUsage], MayHavePrefixCache: run.ready.MayHaveCache(),
 	}
+	if call.kind == kindReplay && end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED && run.replay.cachedDelay > 0 {
+		end.Outcome = pb.Outcome_OUTCOME_CANCELED // The latency is that of a cache.
+	}
 	end.HasCachedTokens = report.GetUsage()[pb.CachedTokensUsage] > 0
 	end.ExcludesEviction = call.measurement.ExcludesEviction(report)
 	if end.HasPrefixCache {

@@ -142,8 +142,8 @@ func (run *Run) observeSuccess(now time.Duration, call *call, route routing.Rout
 	call.worker.lastSuccess = pathOutcome{call.endpoint, call.startTime, now}
 	run.addWitness(call)
 	run.retries.explainedCount = 0
+	run.servedURLs[route.URLHash] = true
 	if call.kind != kindReplay {
-		run.servedURLs[route.URLHash] = true
 		run.keepInput(call.AgentStep, now-call.startTime)
 		run.retries.lastSuccessTime, run.retries.quotaErrors = now, routing.Breaker{}
 		run.agents[call.Agent].HasSucceeded = true

@@ -168,9 +168,11 @@ func TestAStepThatAloneIsRejectedPausesTheRunAfterTheRetryTimeout(t *testing.T) 
 			for pauseCount := range 2 {
 				service.serveCalls(9 * time.Minute)
 				require.Len(t, service.Pauses, pauseCount)
-				if spacing > 1 && agents[0] == agents[1] { // Otherwise only a replay will rule out an outage.
-					assert.Equal(t, "dependencies", run.GetBottleneck(service.now).String())
+				expected := "backend" // until a later call has ruled out an outage
+				if agents[0] == agents[1] && (spacing > 1 || pauseCount > 0) {
+					expected = "dependencies"
 				}
+				assert.Equal(t, expected, run.GetBottleneck(service.now).String())
 				service.serveCalls(3 * time.Minute)
 				require.Len(t, service.Pauses, pauseCount+1, "spacing %d, agents %v", spacing, agents)
 				assert.True(t, isAffected(service.Pauses[pauseCount].Step.Agent))

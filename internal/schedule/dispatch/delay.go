@@ -22,6 +22,11 @@ func (run *Run) openStepBreaker(retry *retryState, retryTime time.Duration) {
 	retry.delayNumber++
 }
 
+// IsDelayed reports whether step waits after a failure.
+func (run *Run) IsDelayed(step world.AgentStep) bool {
+	return run.retries.delayedAgents[step.Agent] && run.agents[step.Agent].retry.step == step
+}
+
 func (run *Run) isDelayCurrent(retry *retryState, delayNumber int) bool {
 	return run.agents[retry.step.Agent].retry == retry && retry.delayNumber == delayNumber
 }

@@ -52,6 +52,16 @@ func TestAnOutageWithinTheStepOfACrowdCausesNoPauseBehindACachingGateway(t *test
 	require.Empty(t, service.Pauses)
 }
 
+func TestAnOvertakenStepPausesTheRunBehindAGatewayThatRefusesReplays(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 16)
+	service.addColdRun(10, 1000, buildModelAt("a"))
+	service.serveCalls(5 * time.Second)
+	service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == 3 })
+	service.injectFault(buildRefusal(pb.Outcome_OUTCOME_INVALID, 400), func(start Start) bool { return start.IsReplay })
+	service.serveCalls(25 * time.Minute)
+	require.Len(knownbug.ExpectFailure(t), service.Pauses, 1)
+}
+
 func TestARejectedLastStepPausesTheRunBehindACachingGateway(t *testing.T) {
 	service := newServiceWithRejectedLaggard(t)
 	service.answerReplaysFromCache()

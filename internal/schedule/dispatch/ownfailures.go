@@ -3,6 +3,7 @@ package dispatch
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"strings"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 const (
 	minOwnFailureCount = 5
 	maxSkipProbability = 1e-12
-	// Without a skip left, the estimate of p for invalid responses is at most maxPauseFailureShare.
+	// Without a skip left, p for invalid responses is only that observed, and at most maxPauseFailureShare.
 	// A defect that hits most steps would otherwise cost hundreds of calls for each.
 	maxPauseFailureShare = 0.3
 	// Rejections and timeouts count once maxFailureCount of them span Model.RetryTimeout.
@@ -39,6 +40,8 @@ type ownFailures struct {
 	// count includes skippableCount.
 	count, skippableCount int
 	attemptsBefore        routing.Attempts
+	// burstCount further attempts start without a delay or a witness.
+	burstCount int
 }
 
 func (own *ownFailures) subtract(count int) {
@@ -123,7 +126,8 @@ func (run *Run) awaitWitness(now time.Duration, retry *retryState) {
 	run.openStepBreaker(retry, retry.witnessDeadline)
 	delayNumber := retry.delayNumber
 	run.retries.backoffTimers.schedule(checkTime, func() {
-		if _, hasWitness := run.findWitnessPlacement(retry); hasWitness || !retry.awaitsWitness(checkTime) ||
+		witnessed, _ := run.findWitnessPlacement(retry) // That of a lost worker must be replaced.
+		if witnessed.Worker != nil || !retry.awaitsWitness(checkTime) ||
 			checkTime > run.dispatcher.decisionTime || !run.isDelayCurrent(retry, delayNumber) {
 			run.endDelay(retry, delayNumber)
 			return
@@ -174,9 +178,9 @@ func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call,
 		run.paused || run.hasUntriedRequest(now, retry) {
 		return
 	}
-	share, hasSkipLeft := route.GetAttempts().EstimateFailureShare(retry.own.attemptsBefore), run.hasSkipLeft()
+	share, hasSkipLeft := route.GetAttempts().EstimateFailureShare(retry.own.attemptsBefore, 1), run.hasSkipLeft()
 	if !hasSkipLeft && isPermanent(report) {
-		share = min(share, maxPauseFailureShare)
+		share = min(route.GetAttempts().EstimateFailureShare(retry.own.attemptsBefore, 0), maxPauseFailureShare)
 	}
 	isProven := func(count int) bool {
 		return count >= minOwnFailureCount && math.Pow(share, float64(count)) < maxSkipProbability
@@ -215,6 +219,11 @@ func (run *Run) countOwnFailure(retry *retryState, failed *call, route routing.R
 	own.count, own.minWitnessID = own.count+1, run.dispatcher.lastCallID
 	if isSkippable {
 		own.skippableCount++
+		// A balancer that takes its backends in turn can give each witness a working one and each attempt a broken one.
+		// Consecutive attempts pass b broken ones, and a proof needs far more than 4b own failures then.
+		if bits.OnesCount(uint(own.skippableCount)) == 1 {
+			own.burstCount = own.skippableCount / 4
+		}
 	}
 	return true
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"outstep/internal/pb"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
@@ -59,21 +61,51 @@ func (run *Run) addCandidate(started *call) *pb.KeptInput {
 func (run *Run) keepInput(step world.AgentStep, latency time.Duration) {
 	replay := &run.replay
 	index := slices.IndexFunc(replay.candidates, func(input *pb.KeptInput) bool { return getKeptStep(input) == step })
-	if index < 0 || len(replay.inputs) == 1 && getKeptStep(replay.inputs[0]).Agent == step.Agent {
-		return
+	if index >= 0 && replay.needsInput(step.Agent) {
+		run.addInput(replay.candidates[index], latency)
 	}
-	replay.candidates[index].LatencyMicroseconds = latency.Microseconds()
-	if replay.inputs = append(replay.inputs, replay.candidates[index]); len(replay.inputs) == 2 {
-		replay.candidates = nil
+}
+
+// AddReusedInput takes a step that the origin's model answered in latency. The caller writes the step's input
+// to the result, unless that is nil.
+func (run *Run) AddReusedInput(step world.AgentStep, latency time.Duration) (input *pb.KeptInput) {
+	if run.replay.needsInput(step.Agent) {
+		input = &pb.KeptInput{Agent: int32(step.Agent), Step: int32(step.Step)}
+		run.addInput(input, latency)
+	}
+	return input
+}
+
+func (replay *stepReplay) needsInput(agent world.AgentIndex) bool {
+	return len(replay.inputs) == 0 || len(replay.inputs) == 1 && getKeptStep(replay.inputs[0]).Agent != agent
+}
+
+func (run *Run) addInput(input *pb.KeptInput, latency time.Duration) {
+	input.LatencyMicroseconds = latency.Microseconds()
+	if run.replay.inputs = append(run.replay.inputs, input); len(run.replay.inputs) == 2 {
+		run.replay.candidates = nil
 	} else {
 		run.ledger.RequireSave()
 	}
+}
+
+// getExpectedLatency returns the lowest of the input's latency and the known means, since a first call may be slow.
+func (run *Run) getExpectedLatency(input *pb.KeptInput) time.Duration {
+	latency := time.Duration(input.GetLatencyMicroseconds()) * time.Microsecond
+	for _, route := range run.routes.List() {
+		if mean := time.Duration(route.GetMeanLatency()); mean > 0 && (mean < latency || latency == 0) {
+			latency = mean
+		}
+	}
+	return latency
 }
 
 func (run *Run) exportKeptInput() *pb.KeptInput {
 	for _, input := range run.replay.inputs {
 		size := len(input.GetStates())
 		if size <= maxSmallStateCount || size <= maxSavedStateCount && len(run.retries.states) > 0 {
+			input = proto.CloneOf(input)
+			input.LatencyMicroseconds = run.getExpectedLatency(input).Microseconds()
 			return input
 		}
 	}
@@ -123,8 +155,7 @@ func (run *Run) finishReplay(now time.Duration, ended *call, outcome pb.Outcome)
 		return outcome
 	}
 	run.dispatcher.pending.Cancels = append(run.dispatcher.pending.Cancels, ended.getAssignment())
-	latency := min(time.Duration(replay.inputs[0].GetLatencyMicroseconds())*time.Microsecond,
-		time.Duration(ended.endpoint.GetMeanLatency()))
+	latency := run.getExpectedLatency(replay.inputs[0])
 	if !replay.acceptsCache && latency > max(minCachedLatency, minCacheSpeedup*(now-ended.startTime)) {
 		replay.cachedDelay = min(2*replay.cachedDelay+initialBackoff, maxRateLimitDuration)
 		replay.nextTime = now + replay.cachedDelay

@@ -69,6 +69,7 @@ func TestARejectedStepPausesTheRunOnceReplaysHaveSucceeded(t *testing.T) {
 	service.serveCalls(11 * time.Minute)
 	require.Len(t, service.Pauses, 1)
 	require.GreaterOrEqual(t, len(replays), minOwnFailureCount)
+	require.LessOrEqual(t, len(replays), 18, "12 own failures, and a few replays that the 8 steps do not share")
 	require.True(t, replays[0].Predicted, "its worker must not save it")
 	require.NotEqual(t, replays[0].KeyVariant, replays[1].KeyVariant)
 	require.Equal(t, run.savedStepCount+int64(len(replays)), run.ledger.CountCalls())
@@ -117,6 +118,37 @@ func TestAnOutageBehindACachingGatewayCausesNoPause(t *testing.T) {
 	service.respond = buildRejection(0)
 	service.answerReplaysFromCache()
 	service.requireRecovery(service.runs[0])
+}
+
+func TestAnOutageOfErrorsBehindACachingGatewaySkipsNoStep(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		service := newServiceWithoutRuns(t, 1, 8)
+		run := service.addColdRun(1, 1, buildSkippingModel(100, "a"))
+		service.respond = respondInASecond
+		service.serveCalls(5 * time.Second)
+		service.respond = outagesByName["502"]
+		service.answerReplaysFromCache()
+		if hasFailover {
+			run = service.failOver()
+			service.addWorker(1, 8)
+		}
+		service.serveCalls(2 * time.Hour)
+		service.requireRecovery(run)
+		require.Empty(t, service.skipped)
+	}
+}
+
+func TestAStepIsSkippedAtANewURLThatHasNoOtherStepToServe(t *testing.T) {
+	service := newServiceWithoutRuns(t, 1, 8)
+	run := service.addColdRun(20, 1, buildSkippingModel(0, "a"))
+	service.injectFault(outagesByName["not JSON"], isFaultyStep)
+	service.serveCalls(5 * time.Minute)
+	require.Len(t, service.Pauses, 1)
+	run.SetModel(buildSkippingModel(1, "b"))
+	run.Resume()
+	service.serveCalls(5 * time.Minute)
+	require.Len(t, service.Pauses, 1)
+	require.Equal(t, []world.AgentStep{faultyStep}, service.skipped)
 }
 
 func TestAnOvertakenStepPausesTheRunAlthoughItsAgentsReplayFails(t *testing.T) {

@@ -83,9 +83,9 @@ func TestAResumeGetsPastTheInvalidRepliesOfADeterministicModel(t *testing.T) {
 	service.respond = buildDeterministicModel(t, 2*minOwnFailureCount-1)
 	service.serveCalls(time.Minute)
 	require.Equal(t, minOwnFailureCount, service.counts[pb.Outcome_OUTCOME_INVALID])
+	run.SetLastStep(1)
 	run.Resume()
-	service.serveCalls(time.Minute)
-	require.Positive(t, run.GetLowestClock())
+	require.Equal(t, 1, service.serveCalls(time.Minute))
 }
 
 func TestInvalidRepliesAtEveryURLPauseTheRun(t *testing.T) {
@@ -95,7 +95,7 @@ func TestInvalidRepliesAtEveryURLPauseTheRun(t *testing.T) {
 		service.respond = buildDeterministicModel(t, 1000)
 		service.serveCalls(time.Minute)
 		require.Len(t, service.Pauses, 1, shape)
-		require.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_INVALID], 4*minOwnFailureCount, shape)
+		require.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_INVALID], 3*minOwnFailureCount, shape)
 	}
 }
 

@@ -166,6 +166,10 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 		if len(run.routes.List()) > 1 {
 			retryAfter = min(retryAfter, routing.MaxGlobalRetryAfter)
 		}
+	case retry.own.burstCount > 0:
+		retry.own.burstCount--
+		run.enqueueStep(failed.Agent)
+		return
 	case isNewURL && len(run.listUntriedRoutes(now, retry)) > 0,
 		// model.timeout and the windows pace these calls. Without a budget, nothing else would limit their cost.
 		len(run.model.GetBudget()) > 0 && run.hasTimedOut(now, failed, report.GetOutcome()) &&

@@ -61,6 +61,14 @@ func (run *Run) pauseUnservedRun(
 	// An open breaker spreads its probes over many steps.
 	hasLasted := run.hasTimeoutLimit(now, retry) ||
 		run.retries.unserved.HasLasted(now, maxFailureCount*stepCount, timeout)
+	// A fork that has reused its other steps, or a run with a new URL, may have had no other step to try.
+	if replay := run.replay.call; len(run.replay.inputs) > 0 &&
+		(replay == nil || replay.state != callEnded || replay.startTime < retry.FirstTime) {
+		if retry.own.endpoint != nil && retry.FailureCount >= routing.FailureThreshold {
+			run.requestReplay(now, retry)
+		}
+		return
+	}
 	if isBilledFailure(report) && hasLasted || isPermanent(report) && retry.billed.FailureCount >= minCount &&
 		hasTriedWorkers && !run.hasUntriedRequest(now, retry) {
 		run.requestPause(pause)

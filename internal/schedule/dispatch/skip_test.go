@@ -49,6 +49,18 @@ func TestAStepThatAlwaysFailsIsSkippedAlone(t *testing.T) {
 	}
 }
 
+func TestAStepIsSkippedAlthoughTheWorkerOfItsWitnessIsLost(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 16)
+	run := service.addColdRun(20, 1, buildSkippingModel(1, "a"))
+	service.injectFault(outagesByName["502"], isFaultyStep)
+	for run.replay.call == nil || run.replay.call.state != callEnded {
+		service.serveCalls(time.Millisecond)
+	}
+	service.RemoveWorker(service.now, WorkerID(run.replay.call.worker.ID))
+	service.serveCalls(2 * time.Minute)
+	require.Equal(t, []world.AgentStep{faultyStep}, service.skipped)
+}
+
 func TestATimeoutSkipsNoStep(t *testing.T) {
 	for _, respond := range []responder{respondWithTimeout, outagesByName["slow 504"]} {
 		service := newServiceWithoutRuns(t, 4, 8)
@@ -95,9 +107,17 @@ func TestTheLimitOnSkippedStepsIsExactAndCanBeRaised(t *testing.T) {
 func TestNoHealthyStepIsSkipped(t *testing.T) {
 	var service *service
 	random := rand.New(rand.NewPCG(1, 1))
+	rotateBackends := func(brokenCount, backendCount int) func(Start) bool {
+		callCount := 0
+		return func(Start) bool { callCount++; return callCount%backendCount < brokenCount }
+	}
 	for name, isAffected := range map[string]func(Start) bool{
 		"one backend of four":    func(Start) bool { return random.IntN(4) == 0 },
 		"three backends of four": func(Start) bool { return random.IntN(4) > 0 },
+		"one of two in turn":     rotateBackends(1, 2),
+		"one of four in turn":    rotateBackends(1, 4),
+		"two of three in turn":   rotateBackends(2, 3),
+		"three of four in turn":  rotateBackends(3, 4),
 		"one worker":             func(start Start) bool { return start.Worker == 1 },
 		"three workers of four":  func(start Start) bool { return start.Worker > 1 },
 		"one URL":                func(start Start) bool { return start.URLIndex == 1 },

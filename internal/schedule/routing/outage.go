@@ -73,9 +73,10 @@ func (attempts *Attempts) addAttempt(failureCount float64) {
 
 // EstimateFailureShare returns the share of failures among the recent attempts, or an upper
 // confidence bound of that since earlier if that is higher. The latter shows a new fault at once.
-func (attempts *Attempts) EstimateFailureShare(earlier Attempts) float64 {
+// It presumes at least minFailureCount failures.
+func (attempts *Attempts) EstimateFailureShare(earlier Attempts, minFailureCount float64) float64 {
 	failureCount := attempts.FailureCount - earlier.FailureCount
-	failureCount = max(1, failureCount+2*math.Sqrt(max(0, failureCount-1)))
+	failureCount = max(minFailureCount, failureCount+2*math.Sqrt(max(0, failureCount-1)))
 	return min(1, max(attempts.recentShare.Value, failureCount/max(1, attempts.Count-earlier.Count)))
 }
 

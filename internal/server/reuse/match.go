@@ -28,20 +28,22 @@ func (matcher *matcher) findCall(lookup *coordinator.Lookup) (*frame, *call) {
 	return frame, frame.calls[window.originAgents[lookup.Agent]]
 }
 
-// findRecord returns the fork's encoded record if the origin answered an equal request, and else nil.
-func (matcher *matcher) findRecord(ctx context.Context, lookup *coordinator.Lookup, match remoteMatch) ([]byte, error) {
+// findRecord returns the fork's encoded record if the origin answered an equal request.
+func (matcher *matcher) findRecord(
+	ctx context.Context, lookup *coordinator.Lookup, match remoteMatch,
+) (miss coordinator.Answer, _ error) {
 	window := matcher.window
 	frame, found := matcher.findCall(lookup)
 	if !match.isEqual || !window.hasEqualAttributes(frame, lookup) {
-		return nil, nil
+		return miss, nil
 	}
 	unknownPairs, mayBeEqual := window.compareInputs(frame, found, lookup)
 	if !mayBeEqual || frame.mayLackNeighbor(lookup.State.Position, lookup.Neighbors) {
-		return nil, nil
+		return miss, nil
 	}
 	for _, pair := range unknownPairs {
 		if isEqual, err := matcher.compareStoredValues(ctx, pair); !isEqual {
-			return nil, err
+			return miss, err
 		}
 	}
 	return matcher.copyRecord(ctx, found, lookup, match.inboxBacklog)
@@ -112,13 +114,13 @@ func (matcher *matcher) readRecord(
 	return matcher.reader.GetRecord(ctx, run, world.AgentStep{Agent: agent, Step: step}, 0)
 }
 
-// copyRecord returns nil if the step was skipped, or its response is invalid in the fork.
+// copyRecord returns no record if the step was skipped, or its response is invalid in the fork.
 //
 // The previous values are equal in both runs. So a value changes in the fork exactly if it did in the origin, a delta
 // applies to either, and a new value is equal without a comparison.
 func (matcher *matcher) copyRecord(
 	ctx context.Context, found *call, lookup *coordinator.Lookup, inboxBacklog world.MessageKey,
-) (_ []byte, err error) {
+) (answer coordinator.Answer, err error) {
 	record, origin := new(world.Record), matcher.batch.Origin
 	if found.encoded != nil {
 		_, err = world.DecodeRecord(found.encoded, record)
@@ -128,8 +130,9 @@ func (matcher *matcher) copyRecord(
 	if err != nil || record.IsSkipped() ||
 		!hasLegalMoves(matcher.batch.Fork.GetSpec().GetRules(), lookup.State.Position, record) ||
 		!matcher.window.convertSections(record, lookup.Agent, origin.GetSpec(), matcher.batch.Fork.GetSpec()) {
-		return nil, err
+		return answer, err
 	}
+	answer.Latency = record.Latency
 	record.Latency, record.Usage, record.InboxBacklog = 0, nil, inboxBacklog
 	if record.ReusedFrom == nil {
 		record.ReusedFrom = []byte(origin.GetName())
@@ -143,7 +146,8 @@ func (matcher *matcher) copyRecord(
 	record.PrivateDelta.BaseStep = lookup.Private.Step
 	found.public.recordComparison(record.Public.Step, true)
 	found.private.recordComparison(record.Private.Step, true)
-	return world.AppendRecord(make([]byte, 0, len(found.encoded)+len(record.ReusedFrom)+8), record), nil
+	answer.Record = world.AppendRecord(make([]byte, 0, len(found.encoded)+len(record.ReusedFrom)+8), record)
+	return answer, nil
 }
 
 func hasLegalMoves(rules world.Rules, start world.Position, record *world.Record) bool {

@@ -240,12 +240,13 @@ func (matcher *matcher) answerLookups(ctx context.Context, stepLimit world.Step)
 				if index >= len(lookups) || stepLimit != 0 && lookups[index].Step > stepLimit {
 					break
 				}
-				record, err := matcher.findRecord(ctx, &lookups[index], matches[index])
+				answer, err := matcher.findRecord(ctx, &lookups[index], matches[index])
 				if err != nil {
 					return err
 				}
-				answers[index] = coordinator.Answer{IsFinal: true, Record: record}
-				resultBytes.Add(int64(len(record)))
+				answers[index] = answer
+				answers[index].IsFinal = true
+				resultBytes.Add(int64(len(answer.Record)))
 			}
 			return nil
 		})
