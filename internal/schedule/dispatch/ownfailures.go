@@ -21,7 +21,7 @@ import (
 const (
 	minOwnFailureCount = 5
 	maxSkipProbability = 1e-12
-	// Without a skip left, p for invalid responses is only that observed, and at most maxPauseFailureShare.
+	// Without a skip left, p for invalid responses is only that of other steps, and at most maxPauseFailureShare.
 	// A defect that hits most steps would otherwise cost hundreds of calls for each.
 	maxPauseFailureShare = 0.3
 	// Rejections and timeouts count once maxFailureCount of them span Model.RetryTimeout.
@@ -178,9 +178,9 @@ func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call,
 		run.paused || run.hasUntriedRequest(now, retry) {
 		return
 	}
-	share, hasSkipLeft := route.GetAttempts().EstimateFailureShare(retry.own.attemptsBefore, 1), run.hasSkipLeft()
+	share, hasSkipLeft := route.GetAttempts().EstimateFailureShare(retry.own.attemptsBefore, true), run.hasSkipLeft()
 	if !hasSkipLeft && isPermanent(report) {
-		share = min(route.GetAttempts().EstimateFailureShare(retry.own.attemptsBefore, 0), maxPauseFailureShare)
+		share = min(route.GetAttempts().EstimateFailureShare(retry.own.attemptsBefore, false), maxPauseFailureShare)
 	}
 	isProven := func(count int) bool {
 		return count >= minOwnFailureCount && math.Pow(share, float64(count)) < maxSkipProbability

@@ -73,11 +73,15 @@ func (attempts *Attempts) addAttempt(failureCount float64) {
 
 // EstimateFailureShare returns the share of failures among the recent attempts, or an upper
 // confidence bound of that since earlier if that is higher. The latter shows a new fault at once.
-// It presumes at least minFailureCount failures.
-func (attempts *Attempts) EstimateFailureShare(earlier Attempts, minFailureCount float64) float64 {
-	failureCount := attempts.FailureCount - earlier.FailureCount
-	failureCount = max(minFailureCount, failureCount+2*math.Sqrt(max(0, failureCount-1)))
-	return min(1, max(attempts.recentShare.Value, failureCount/max(1, attempts.Count-earlier.Count)))
+// If isStrict, it presumes one failure since earlier. Otherwise it omits one recent failure, that of the step itself.
+func (attempts *Attempts) EstimateFailureShare(earlier Attempts, isStrict bool) float64 {
+	recentShare, failureCount := attempts.recentShare.Value, attempts.FailureCount-earlier.FailureCount
+	if failureCount += 2 * math.Sqrt(max(0, failureCount-1)); isStrict {
+		failureCount = max(1, failureCount)
+	} else {
+		recentShare -= 1 / min(max(1, attempts.Count), recentAttemptCount)
+	}
+	return min(1, max(0, recentShare, failureCount/max(1, attempts.Count-earlier.Count)))
 }
 
 // GetAttempts returns the counts of the route.
