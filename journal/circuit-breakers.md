@@ -34,8 +34,8 @@ outlasted the failures closes it instead.
 of a step while the others succeed. The witness must have used the same worker.
 
 **Where a replay comes from.** After a restart, all agents may already wait for the failing step, and no process has an earlier request.
-That is the usual case after a user raises the limit. Rebuilding the request from a snapshot needs the whole lockstep machinery in the
-coordinator. Keeping it on workers does not survive `outstep run`. Sending another agent's next step without its neighbors would be a request
+That is the usual case after a user raises the limit. Rebuilding the request from records costs a scan of all agents, so it is only
+the fallback. Keeping it on workers does not survive `outstep run`. Sending another agent's next step without its neighbors would be a request
 that lockstep never makes. The ledger keeps references instead, at 4 numbers for each neighbor.
 
 ## What failed
@@ -47,6 +47,10 @@ that lockstep never makes. The ledger keeps references instead, at 4 numbers for
   in a stalled crowd. A fair coin between replay and attempt would hold against any pattern, but needs about 80 calls.
 - A fork that reused all other steps had no success and no input to replay, so it paused at the step that its origin had skipped. A reused
   step can now be replayed, and a run that has never been served tries one replay before it pauses.
+- A restored run, or one that an earlier release had paused, had no input to replay. A backup now keeps it, and otherwise it is rebuilt from
+  the first step, where every state is saved and the inbox begins. One agent's neighbors need only a linear scan, not the lockstep machinery.
+- Admission control saw the attempts of a proof as background failures. With 44 to 59 adjacent failing steps on 64 slots, the first minute had a median
+  of 2,720 calls of 3,840, and has 3,180 without them. Two of those 16 cases stay at 1,050, for an unknown reason.
 - A step whose newest witness had run on a lost worker never asked for another, and stalled its run. A simulation seed found it.
 - Cached replays lowered the mean latency that they were compared with. They no longer count, and the ledger has the expected latency.
 - The end of an outage reset all own failures. With half of the agents failing, false outages recurred, and the run made 65,680 calls

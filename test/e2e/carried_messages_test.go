@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/pb"
 	"outstep/internal/storage/backupfile"
 	"outstep/test/fixtures/loopback"
 )
@@ -30,6 +31,14 @@ func (cluster *cluster) startModifyingProxy(t *testing.T, modifyResponse func(*h
 
 // removeCarriedMessage returns a backup with valid checksums that lacks the last carried message.
 func removeCarriedMessage(t *testing.T, backup string) string {
+	return editBackup(t, backup, func(block *pb.BackupBlock) {
+		if list := block.GetCarriedMessages(); list != nil {
+			list.Messages = list.Messages[:len(list.Messages)-1]
+		}
+	})
+}
+
+func editBackup(t *testing.T, backup string, editBlock func(*pb.BackupBlock)) string {
 	var output bytes.Buffer
 	reader, err := backupfile.NewReader(strings.NewReader(backup))
 	require.NoError(t, err)
@@ -38,9 +47,7 @@ func removeCarriedMessage(t *testing.T, backup string) string {
 	for payload, err := reader.ReadPayload(); err == nil; payload, err = reader.ReadPayload() {
 		block, err := backupfile.DecodeBlock(payload)
 		require.NoError(t, err)
-		if list := block.GetCarriedMessages(); list != nil {
-			list.Messages = list.Messages[:len(list.Messages)-1]
-		}
+		editBlock(block)
 		require.NoError(t, writer.WriteBlock(block))
 	}
 	require.NoError(t, writer.Finish())

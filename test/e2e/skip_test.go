@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/internal/pb"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -78,14 +79,7 @@ func TestStepsThatAlwaysFailAreSkippedUpToTheLimitAlsoAfterARestart(t *testing.T
 		errorKeyPattern.ReplaceAllString(export, "}\n"))
 	require.EqualValues(t, len(model.getCalls()), run.getStatus().Usage["calls"])
 	require.Equal(t, 2, strings.Count(run.runCommand("export", "--fields", "error"), "the last with"))
-	firstBodies := map[string]string{}
-	for _, call := range model.getCalls() {
-		if key := fmt.Sprint(call.Agent.ID, call.Step); call.attemptIndex == 0 {
-			firstBodies[key] = call.body
-		} else {
-			require.Equal(t, firstBodies[key], call.body, "a repeated request")
-		}
-	}
+	model.requireEqualRepeats(t)
 
 	isRepaired.Store(true)
 	run.runCommand("verify", "--rerun")
@@ -120,6 +114,59 @@ func TestAForkThatReusesAllOtherStepsSkipsTheSameStep(t *testing.T) {
 			require.Equal(t, 1, fork.countSkippedSteps())
 			require.Equal(t, 4*4-1, fork.countReusedSteps())
 		})
+	}
+}
+
+func TestARestoredRunSkipsTheStepForWhichAllAgentsWait(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	for name, test := range map[string]struct {
+		settings     []string
+		hasKeptInput bool
+	}{
+		"kept input":          {[]string{"lookahead: 1"}, true},
+		"earlier release":     {[]string{"lookahead: 1"}, false},
+		"nearest neighbors":   {[]string{"lookahead: 1", "max_neighbors: 1"}, false},
+		"without a lookahead": {[]string{"max_skew: 1"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			model := startModel(t, func(call *call) {
+				if call.Agent.ID == "a00" && call.Step == 3 {
+					call.sendResponse(http.StatusOK, "no action")
+				} else {
+					call.sendResponse(http.StatusOK, fmt.Sprintf(`{"public":%d,"private":%[1]d}`, call.Step))
+				}
+			})
+			path := model.writeScenario(t, 5, append(buildAgentLines(4), `{"id":"b","x":8,"y":0,"room":"inn"}`,
+				`{"id":"a00a","x":7,"y":1,"follows":["b"],"public":1,"private":2}`)...)
+			addSettings(t, path, test.settings...)
+			original := getSharedCluster(t, 3).submitRun(t, path)
+			original.startCommand("wait").requireExit(1, "model.max_skipped_steps is 0")
+			backup := editBackup(t, original.fetchBody("/backup"), func(block *pb.BackupBlock) {
+				if ledger := block.GetTrailer().GetRun().GetLedger(); ledger != nil && !test.hasKeptInput {
+					ledger.KeptInput, ledger.ServedUrls = nil, nil
+				}
+			})
+			original.runCommand("delete", "--yes")
+			run := original.restoreInto(original.cluster, writeFile(t, t.TempDir(), "backup", backup), "paused")
+			run.startSubmit(path, "--set", "model.max_skipped_steps=1").requireExit(0)
+			run.runCommand("resume")
+			run.runCommand("wait")
+			require.Equal(t, 1, run.countSkippedSteps())
+			model.requireEqualRepeats(t)
+		})
+	}
+}
+
+// requireEqualRepeats compares the body of each replay or retry with that of the step's first request.
+func (model *mockModel) requireEqualRepeats(t *testing.T) {
+	firstBodies := map[string]string{}
+	for _, call := range model.getCalls() {
+		if key := fmt.Sprint(call.Agent.ID, call.Step); call.attemptIndex == 0 {
+			firstBodies[key] = call.body
+		} else {
+			require.Equal(t, firstBodies[key], call.body, "a repeated request")
+		}
 	}
 }
 

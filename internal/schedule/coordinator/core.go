@@ -197,6 +197,7 @@ func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 		}
 	}
 	core.confirmLosses(decisions.LostCalls)
+	core.readKeptInputs(decisions.InputReads)
 	for _, uid := range decisions.LedgerSaves {
 		if run := core.runs[uid]; run != nil {
 			core.saveLedger(run)

@@ -56,6 +56,7 @@ type (
 		Mirror    *Mirror          // of Load
 		Lookups   LookupResult     // of LookUp
 		Report    *pb.RegionReport // of UpdateRegion
+		Input     *pb.KeptInput    // of ReadInput
 		Err       error
 	}
 )

@@ -68,9 +68,8 @@ func (box *mailbox) addMessage(message world.Message, overdueStep world.Step, bu
 
 // fillInbox sets the inbox of a call that receives the messages up to lastStep.
 func (box *mailbox) fillInbox(input *world.RemoteInput, lastStep world.Step) {
-	if box.cursor.Step < box.firstHeldStep {
-		input.IsInboxOmitted, input.InboxCursor = true, box.cursor
-	} else {
+	input.IsInboxOmitted, input.InboxCursor = box.cursor.Step < box.firstHeldStep, box.cursor
+	if !input.IsInboxOmitted {
 		input.Inbox = box.messages[:box.countMessagesBelow(lastStep+1)]
 	}
 }

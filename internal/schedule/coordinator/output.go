@@ -86,6 +86,8 @@ const (
 	LookUp
 	// UpdateRegion passes Update to Node, once and within RegionTimeout, and validates the report's neighbor lists.
 	UpdateRegion
+	// ReadInput returns the input of a saved call of Entry, preferably not of Agent, or nil.
+	ReadInput
 )
 
 // Operation is one attempt at a request to a shard or a region.
@@ -100,6 +102,8 @@ type Operation struct {
 	Mirror      MirrorConfig
 	IDs         []string
 	Batch       *LookupBatch
+	Entry       *pb.Run
+	Agent       world.AgentIndex
 	Node        uint64
 	Update      *pb.RegionUpdate
 	PauseStep   world.Step // of pb.Run

@@ -31,10 +31,8 @@ func (task *Task) keepInput() {
 		Attributes: bytes.Clone(remote.Attributes), HasLookahead: remote.HasLookahead,
 		Totals: bytes.Clone(remote.Totals), TotalsStep: int32(remote.TotalsStep),
 	}
-	if remote.IsInboxOmitted {
+	if remote.IsInboxOmitted || len(remote.Inbox) > 0 {
 		kept.Remote.InboxCursor = pb.NewMailboxKey(task.Agent, remote.InboxCursor)
-	} else if len(remote.Inbox) > 0 {
-		kept.Remote.InboxCursor = pb.NewMailboxKey(task.Agent, remote.Inbox[0].MessageKey)
 	}
 }
 
@@ -50,6 +48,18 @@ func (run *activeRun) keepReusedInput(lookup *Lookup, latency time.Duration) {
 			run.load.values.copyIDs(&task)
 		}
 		task.keepInput()
+	}
+}
+
+// readKeptInputs omits runs with births, whose every ledger has had an input. The dispatcher repeats a failed read.
+func (core *Core) readKeptInputs(reads []dispatch.InputRead) {
+	for _, read := range reads {
+		if run, entry := core.runs[read.Run], core.catalog.Get(read.Run); run != nil && !entry.GetSpec().HasBirths() {
+			core.startOperation(&operation{
+				load: run.load, Operation: Operation{Kind: ReadInput, Run: run.uid, Entry: entry, Agent: read.Agent},
+				onEnd: func(ended OperationEnded) { run.schedule.SetKeptInput(ended.Input) },
+			})
+		}
 	}
 }
 

@@ -89,9 +89,10 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		end.WasEvicted = run.ready.WasEvicted(call.measurement, report)
 	}
 	isStep := cause.isStep && retry.FailureCount+1 >= routing.FailureThreshold &&
-		(route.GetBreaker().FailureCount == 0 || retry.awaitsWitness(call.startTime))
+		(route.GetBreaker().FailureCount == 0 || retry.isExpectedToFail(call))
 	if (isStep || cause.isRun) && !isPermanent(report) { // It says nothing about the endpoint.
-		end.IsStepFailure = !cause.isRun && (end.Outcome == pb.Outcome_OUTCOME_REJECTED || report.GetHttpStatus() != 0)
+		end.IsStepFailure = !cause.isRun && (end.Outcome == pb.Outcome_OUTCOME_REJECTED ||
+			report.GetHttpStatus() != 0 && !retry.isExpectedToFail(call))
 		end.Outcome = pb.Outcome_OUTCOME_CANCELED
 	}
 	end.HasTimedOut = run.hasTimedOut(now, call, end.Outcome)

@@ -113,7 +113,7 @@ func (run *Run) isCausedByStep(retry *retryState, failed *call) bool {
 	if retry == nil || table.latestWitnesses[failed.endpoint].id <= retry.firstFailureID {
 		return false
 	}
-	if retry.awaitsWitness(failed.startTime) {
+	if retry.isExpectedToFail(failed) {
 		return true
 	} else if retry.failureTimes[failed.endpoint] <= table.lastSuccessTime {
 		table.explainedCount++

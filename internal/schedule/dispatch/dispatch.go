@@ -42,6 +42,8 @@ type Decisions struct {
 	// The caller passes each of LostCalls to RequeueCall, once it has reported every step that is saved by now.
 	LostCalls []LostCall
 	IdleSaves []IdleSave
+	// The caller answers each of InputReads with SetKeptInput.
+	InputReads []InputRead
 }
 
 // Assignment names a call and the worker that holds it.
@@ -201,7 +203,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.returned = dispatcher.pending
 	dispatcher.pending = Decisions{
 		spare.Starts[:0], spare.Confirms[:0], spare.Cancels[:0], spare.Pauses[:0], spare.LedgerSaves[:0],
-		spare.LostCalls[:0], spare.IdleSaves[:0],
+		spare.LostCalls[:0], spare.IdleSaves[:0], nil,
 	}
 	return &dispatcher.returned
 }

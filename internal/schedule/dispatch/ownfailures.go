@@ -144,6 +144,11 @@ func (retry *retryState) awaitsWitness(now time.Duration) bool {
 	return now < retry.witnessDeadline && retry.own.endpoint != nil
 }
 
+// isExpectedToFail reports whether the attempt only serves the proof, so that its failure says nothing about the route.
+func (retry *retryState) isExpectedToFail(attempt *call) bool {
+	return retry.awaitsWitness(attempt.startTime) || retry.own.skippableCount >= routing.FailureThreshold
+}
+
 // countFailure skips the step or pauses the run, if no further attempt is expected to succeed.
 func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call, report *pb.CallReport) {
 	pause := Pause{Step: &failed.AgentStep, Cause: report.GetError(), Response: report.GetResponse()}

@@ -81,7 +81,7 @@ func (replay *stepReplay) needsInput(agent world.AgentIndex) bool {
 }
 
 func (run *Run) addInput(input *pb.KeptInput, latency time.Duration) {
-	input.LatencyMicroseconds = latency.Microseconds()
+	input.LatencyMicroseconds, run.replay.nextTime = latency.Microseconds(), 0
 	if run.replay.inputs = append(run.replay.inputs, input); len(run.replay.inputs) == 2 {
 		run.replay.candidates = nil
 	} else {
@@ -120,8 +120,25 @@ func (run *Run) discardLostInputs() {
 	})
 }
 
+// InputRead asks for the input of any saved call, preferably not of Agent. The ledger of an earlier release has none.
+type InputRead struct {
+	Run   world.RunUID
+	Agent world.AgentIndex
+}
+
+// SetKeptInput ignores nil.
+func (run *Run) SetKeptInput(input *pb.KeptInput) {
+	if input != nil && len(run.replay.inputs) == 0 {
+		run.addInput(input, time.Duration(input.GetLatencyMicroseconds())*time.Microsecond)
+	}
+}
+
 // requestReplay does nothing while no replay is possible.
 func (run *Run) requestReplay(now time.Duration, retry *retryState) {
+	if pending := &run.dispatcher.pending; len(run.replay.inputs) == 0 && now >= run.replay.nextTime {
+		pending.InputReads = append(pending.InputReads, InputRead{run.uid, retry.step.Agent})
+		run.replay.nextTime = now + maxRateLimitDuration
+	}
 	if replay := &run.replay; len(replay.inputs) > 0 && now >= replay.nextTime &&
 		(replay.call == nil || replay.call.state == callEnded) {
 		replay.endpoint, replay.acceptsCache = retry.own.endpoint, retry.hasReply

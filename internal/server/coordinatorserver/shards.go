@@ -114,6 +114,8 @@ func (driver *driver) performOperation(
 		result.Err = driver.followShard(ctx, request)
 	case coordinator.LookUp:
 		result.Lookups, result.Err = reuse.LookUp(ctx, driver.cluster, request.Batch)
+	case coordinator.ReadInput:
+		result.Input, result.Err = driver.cluster.ReadKeptInput(ctx, request.Entry, request.Agent)
 	case coordinator.UpdateRegion:
 		result.Report, result.Err = driver.updateRegion(ctx, request)
 	case coordinator.Load:

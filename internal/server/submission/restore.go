@@ -115,7 +115,12 @@ func buildRestoredLedger(trailer *pb.BackupTrailer, restored *pb.Progress) *pb.L
 	for name, total := range original.GetUsage() {
 		unsavedUsage[name] += total - restored.GetUsage()[name]
 	}
+	input := ledger.GetKeptInput()
+	if input.GetStep() > restored.GetMinStep()+1 { // It names values that the backup lacks.
+		input = nil
+	}
 	return &pb.Ledger{
+		KeptInput: input, ServedUrls: ledger.GetServedUrls(),
 		Version: ledger.GetVersion(), Calls: trailer.GetRun().CountCalls(original), UnsavedUsage: unsavedUsage,
 		MeasuredUnsavedCalls: ledger.GetMeasuredUnsavedCalls() + omittedCallCount,
 		UnmeasuredSavedCalls: ledger.GetUnmeasuredSavedCalls(), CostSamples: ledger.GetCostSamples(),
