@@ -18,6 +18,10 @@ Frequent small requests, such as inputs to a running town, would need a persiste
 `read_frame` reads JSON Lines rather than Parquet. Users expect `public` as Python objects, so each cell must be parsed in either case, and this
 needs no pyarrow. Those columns keep the type `object`, because pandas would turn an integer beside a missing value into a float.
 
+On an overloaded machine, a call took 20 to 30 ms, and the guide's shape of sweep (60 runs of 30 agents and 20 steps) about 6 s to submit while it ran, 1.5 s more to
+finish, and 1 s to read. A million agents took 10 s to submit. Reading a million records took 6.1 and 6.8 s, against 1.5 s for the export alone. The largest part was Python's
+garbage collector, and pausing it gave 4.2 and 4.5 s; for `stream_steps`, 4.3 s fell to 2.3 s. A JSON submission of 242 MiB took 7.4 s.
+
 ## Serving a function from a notebook
 
 A notebook's function cannot be imported, and pickling fails for one that holds a client or a lock. So the submitting process serves it, on one
@@ -34,6 +38,9 @@ return the old run's results. Three designs were considered:
 - **Hash the reachable code and data, and again whenever a variable that was read is rebound (chosen).** The run pauses under the ordinary rule
   for service versions. This also catches a loop variable that a step reads by accident. Changes in place are not seen, since hashing all data
   for each call would cost too much, and caches would pause every run.
+
+The first hash knew a list of types, and missed 15 ordinary ones, such as a namespace of settings. It now takes apart any object of the standard library as pickle
+would, except in the modules that hold a process's state. Objects of other packages still count only by type, since a model's client holds connections and keys.
 
 ## JSON submissions
 

@@ -27,6 +27,22 @@ single agent that are above the complete step.
 A cancellation does not fence the records that are on their way to a shard. A feed therefore polls once more before it sends `end`. A request
 in the milliseconds after a cancellation can still end one step early.
 
+## Measurements
+
+`BenchmarkViewers` runs the town of 20,000 agents for 20 steps at a tenth of its time scale, with 1,000 viewers on three servers. The arms alternated on 32 cores
+with a load average above 200, so the wall times mostly show contention for the CPU.
+
+| Viewers | Wall time (s) | Servers' CPU time (s) | Delay at p50 / p99 / maximum (ms) |
+| --- | --- | --- | --- |
+| 0 | 55.7, 52.6, 53.7 | 36.8, 37.2, 36.7 | |
+| 1,000 | 61.6, 57.7, 61.7 | 50.0, 51.7, 52.3 | 247 / 475 / 538, 209 / 410 / 480, 240 / 486 / 558 |
+
+The delay meets its target. A cost below 2% is not shown, and needs an idle machine. The added 0.7 s of CPU time a step would be 3.5% of one core at the main job's 20 s a step.
+In a profile of replays, a viewer's step of 500 records took 0.23 ms, mostly to decode and encode them. The rest of the 0.7 ms is not explained. The benchmark's
+client asks for a comment every second, which is three more writes for each step.
+
+A read that does not wait first used a timer of 0. With many viewers that crashed the race detector under `synctest` (golang/go#78156).
+
 ## The command
 
 `export --follow` could have polled the status and scanned each new range, which would allow several `--agent`. It reads the stream instead, so that many
