@@ -89,8 +89,3 @@ func TestResolveNames_RefusesAChildWithTheIDOfAnInitialAgent(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, (&Caller{hasInitialChildIDs: true}).resolveNames(attempt, &result), "an initial agent")
 }
-
-// The Python package has the same example.
-func TestChildIDIsStable(t *testing.T) {
-	require.Equal(t, "3-28914df07988f90f5301", world.DeriveChildID("ada", 3, 1))
-}

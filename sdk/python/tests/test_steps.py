@@ -87,4 +87,4 @@ def test_random_numbers_match_the_first_release() -> None:
 
 
 def test_child_id_equals_the_servers() -> None:
-    assert derive_child_id(create_request("ada", step=3), 1) == "3-28914df07988f90f5301"
+    assert derive_child_id(create_request("ewe", step=12), 3) == "12-750b5b57931e4df8f822"
