@@ -87,4 +87,5 @@ their recipient. **`diff`** matches agents by id, and holds one flag for each.
 | Index limit | The run pauses once a shard has 10^7 / shard count indexes. No test reaches that. |
 | Cost of history | A fork lists its origin's ids, and `verify` its names, by reading from the first step. A replica loads 8 bytes for each life. |
 | Rollback of a named birth | A load detects it only within its window of steps. `verify` always does. |
+| Messages to a child whose feed lags | No simulated seed names a child that its request does not show, and a planted bug there survived. Only the hive model of the end-to-end tests does. |
 | Ties | Many agents at one point cost a linear search under `max_neighbors`, because the tree is ordered by index. |

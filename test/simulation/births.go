@@ -234,7 +234,9 @@ func (s *Simulation) checkFinalPopulation(t *town, lastStep world.Step) {
 		}
 	}
 	slices.SortFunc(records, compareByStepAndID)
-	verifier, expected := lockstep.NewPopulationVerifier(s.getLockstepConfig(t)), make([][]byte, s.shardCount)
+	config := s.getLockstepConfig(t)
+	config.InheritedIDs = []string{removedSenderID}
+	verifier, expected := lockstep.NewPopulationVerifier(config), make([][]byte, s.shardCount)
 	for _, record := range records {
 		check(verifier.AddRecord(context.Background(), record))
 		shard := record.Agent.GetShard(s.shardCount)

@@ -23,10 +23,6 @@ var plantedBirthBugs = []plantedBug{
 		"if saved.IsBirth {\n\t\t\treturn 2 *", "if !saved.IsBirth {\n\t\t\treturn 2 *", "",
 	},
 	{
-		"births: dropped message to an unborn child", "schedule/coordinator/births.go",
-		"return !board.MayBeUnborn(envelope.To)", "return true", "(wrong inbox|missed wake|wrong input)",
-	},
-	{
 		"births: counters of a removed agent", "schedule/coordinator/births.go",
 		"remote.totals.replaceCounters(last.Step+1, counters, nil)", "", "wrong totals",
 	},

@@ -11,6 +11,9 @@ import (
 // This file draws what a fork takes from its origin: idle periods, undelivered messages and earlier totals.
 // The origin itself is not simulated.
 
+// removedSenderID has sent every carried message. No fork has that agent.
+const removedSenderID = "removed"
+
 // forkSteps includes one from which a run crosses a period of the message index.
 var forkSteps = []world.Step{1, 2, 5, 110}
 
@@ -41,7 +44,7 @@ func (s *Simulation) drawCarriedMessages(t *town, recipient world.AgentIndex) {
 		for range count {
 			key := world.MessageKey{AgentStep: world.AgentStep{Agent: ordinal, Step: step}}
 			t.carriedMessages = append(t.carriedMessages, lockstep.Message{
-				Recipient: recipient, Key: key, From: "removed", Body: fmt.Append(nil, ordinal),
+				Recipient: recipient, Key: key, From: removedSenderID, Body: fmt.Append(nil, ordinal),
 			})
 			ordinal++
 		}
