@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import math
 import threading
+import warnings
 from dataclasses import dataclass, field
 
 
@@ -24,6 +25,7 @@ class CallState:
 
     headers: dict[bytes, bytes] = field(default_factory=dict)  # with lowercase names
     is_canceled: bool = False
+    has_ended: bool = False
     is_in_thread: bool = False  # a thread cannot be interrupted
     usage: dict[str, float] = field(default_factory=dict)
     # The service version after the latest source file that the call has loaded, if any.
@@ -31,7 +33,7 @@ class CallState:
 
 
 current_call: contextvars.ContextVar[CallState] = contextvars.ContextVar("call")
-has_served = threading.Event()
+serving_threads: set[threading.Thread] = set()  # those with the event loop of a service
 _usage_lock = threading.Lock()
 
 
@@ -56,6 +58,12 @@ def get_attempt() -> Attempt:
     )
 
 
+def _may_belong_to_step(thread: threading.Thread) -> bool:
+    """A notebook may call a step directly while another thread serves it."""
+    is_main = thread is threading.main_thread()
+    return thread in serving_threads or (bool(serving_threads) and not is_main)
+
+
 def report_usage(**amounts: float) -> None:
     """Add `amounts` to the usage of the current call, which counts even if the step then raises.
 
@@ -65,10 +73,14 @@ def report_usage(**amounts: float) -> None:
         if isinstance(amount, bool) or not math.isfinite(amount):
             raise ValueError(f"the usage {name} must be a finite number, got {amount!r}")
     if (call := current_call.get(None)) is not None:
+        if call.has_ended:
+            warnings.warn(
+                "report_usage follows the end of its step, so it is not counted", stacklevel=2
+            )
         with _usage_lock:
             for name, amount in amounts.items():
                 call.usage[name] = call.usage.get(name, 0) + float(amount)
-    elif has_served.is_set():
+    elif _may_belong_to_step(threading.current_thread()):
         raise RuntimeError(
             "report_usage was called outside a step, so no call can be charged; "
             "run a step's own threads in contextvars.copy_context()"

@@ -120,6 +120,7 @@ class CallTable:
 
     def _finish_call(self, call: Call, reply: Reply) -> None:
         self._running_calls.remove(call)
+        call.state.has_ended = True
         call.stop_timer()
         call.reply = reply
         if call.completion is not None:

@@ -2,12 +2,13 @@
 
 import asyncio
 import socket
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
 
-from ._attempt import has_served
+from ._attempt import serving_threads
 from ._calls import CallTable
 from ._capacity import MAX_THREAD_COUNT, SPARE_CONNECTION_COUNT, Capacity
 from ._claims import Claims
@@ -41,7 +42,7 @@ class StepServer:
         membership: Membership | None = None,
     ) -> None:
         """`get_version` returns the current service version, or "" to send none."""
-        has_served.set()
+        serving_threads.add(threading.current_thread())
         executor = StepExecutor(step, get_version)
         call_limit = settings.descriptor_call_limit
         default_call_count = (

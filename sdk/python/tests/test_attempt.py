@@ -4,7 +4,7 @@ import json
 
 import pytest
 from outstep_service import Attempt, get_attempt, report_usage
-from service_process import StartService
+from service_process import StartService, wait_until
 
 SPENDING_STEP = """
     PREFIX def step(request):
@@ -43,6 +43,17 @@ def test_usage_from_a_thread_without_the_call_is_an_error(start_service: StartSe
     status, body = start_service(source).call_step()
     assert status == 422
     assert b"copy_context" in body
+
+
+def test_usage_after_the_end_of_a_step_causes_a_warning(start_service: StartService) -> None:
+    source = """
+        async def step(request):
+            asyncio.get_running_loop().call_later(0.01, lambda: report_usage(tokens=1))
+            return {}
+        """
+    service = start_service(source)
+    assert service.call_step() == (200, b"{}")
+    wait_until(lambda: "it is not counted" in service.read_log())
 
 
 def test_step_sees_its_attempt(start_service: StartService) -> None:
