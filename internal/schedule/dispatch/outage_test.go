@@ -142,3 +142,14 @@ func TestAdjacentFailingStepsDoNotStopTheOthers(t *testing.T) {
 	service.serveCalls(2 * time.Minute)
 	require.Len(t, service.skipped, 50)
 }
+
+func TestAFallbackModelThatAnswersAFewCallsCostsOnlyThose(t *testing.T) {
+	service := newServiceWithoutRuns(t, 4, 16)
+	service.addColdRun(500, 1000, buildModelAt("a"))
+	service.serveCalls(10 * time.Second)
+	service.respond = applyAtRandom(0.05, func(start Start) (time.Duration, *pb.CallReport) {
+		latency, _ := respondInASecond(start)
+		return latency, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_INVALID, HttpStatus: 200, IsEndpointFault: true}
+	})
+	require.Greater(t, service.serveCalls(time.Minute), 60*64*9/10)
+}

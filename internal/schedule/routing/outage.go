@@ -14,6 +14,8 @@ const (
 	outageProbability = 1e-6
 	// recentAttemptCount first attempts measure that share.
 	recentAttemptCount = 256
+	// From maxRareFailureShare on, a Failure with IsCertain may come from one of several backends.
+	maxRareFailureShare = 0.001
 	// A limit for each second rejects calls for less than minRejectionDuration.
 	minRejectionDuration = 1100 * time.Millisecond
 	// Failures of fewer than minOutageStepCount steps may have causes of their own, so their Retry-After
@@ -108,7 +110,8 @@ type Failure struct {
 	Call
 	Outcome    pb.Outcome
 	RetryAfter time.Duration
-	// IsCounted is set unless the step or the path explains the failure. IsCertain opens the breaker at once.
+	// IsCounted is set unless the step or the path explains the failure. IsCertain opens the breaker at once,
+	// unless failures are usual.
 	IsCounted, IsCertain bool
 	// IsOnlyPath is set if no other worker could show that the worker is not the cause.
 	IsOnlyPath bool
@@ -204,7 +207,7 @@ func (route Route) ObserveFailure(now time.Duration, failure *Failure) {
 	duration := now - failure.StartTime
 	series.maxDuration, series.limitsCalls = max(series.maxDuration, duration), !failure.KeepsCalling
 	switch {
-	case !state.IsOpen && (failure.IsCertain || route.showsOutage(now, failure)):
+	case !state.IsOpen && route.showsOutage(now, failure):
 		series.firstIndex, series.lastIndex, series.endCount = state.startCount+1, 0, 0
 		state.Open(0)
 		if series.limitsCalls {
@@ -226,7 +229,10 @@ func (route Route) ObserveFailure(now time.Duration, failure *Failure) {
 // is not that of one worker. The density matters because failures are reported sooner than successes.
 func (route Route) showsOutage(now time.Duration, failure *Failure) bool {
 	state, series := route.state, &route.state.series
-	if state.FailureCount < FailureThreshold {
+	share := series.attemptsBefore.recentShare.Value
+	if failure.IsCertain && share < maxRareFailureShare {
+		return true
+	} else if state.FailureCount < FailureThreshold {
 		return false
 	}
 	if failure.IsLimitedByController {
@@ -235,7 +241,6 @@ func (route Route) showsOutage(now time.Duration, failure *Failure) bool {
 		return state.HasLasted(now, FailureThreshold, minRejectionDuration) &&
 			(hasNoOtherCall || series.hasSeveralWorkers && latency > 0 && now-state.FirstTime >= 2*latency)
 	}
-	share := series.attemptsBefore.recentShare.Value
 	return series.hasSeveralWorkers && math.Pow(min(share, 0.9), float64(state.FailureCount)) < outageProbability &&
 		2*float64(series.endCount) >= (1+share)*float64(series.lastIndex-series.firstIndex+1)
 }
