@@ -9,7 +9,8 @@ import (
 type shard struct {
 	id int
 	// unsent and withheld may hold calls that have since lost their record.
-	unsent, withheld queue[*call]
+	unsent   unsentQueue
+	withheld queue[*call]
 	// unacknowledgedBytes covers sent and unsent records.
 	unacknowledgedBytes int
 }
@@ -53,7 +54,7 @@ func (table *Table) saveIfConfirmed(call *call) bool {
 	if !call.isSaving() {
 		return false
 	}
-	call.shard.unsent = append(call.shard.unsent, call)
+	call.shard.unsent.pushCall(call)
 	call.shard.unacknowledgedBytes += len(call.record)
 	if !call.isRecordHeld {
 		table.addSaveAction(call.shard)
@@ -65,11 +66,11 @@ func (table *Table) addSaveAction(shard *shard) {
 	table.actions = append(table.actions, Action{Kind: ActionSave, Shard: shard.id})
 }
 
-// TakeRecords returns the shard's oldest unsent records, until they reach targetBytes. The driver
+// TakeRecords returns unsent records of the shard's runs in turn, until they reach targetBytes. The driver
 // sends them only while the session's lease is live, and passes them to MarkSaved or ResendRecords.
 func (table *Table) TakeRecords(shardID, targetBytes int) (records []Record) {
-	for shard := table.getShard(shardID); len(shard.unsent) > 0 && targetBytes > 0; {
-		call := shard.unsent.pop()
+	for shard := table.getShard(shardID); !shard.unsent.isEmpty() && targetBytes > 0; {
+		call := shard.unsent.popCall()
 		if call.isSaving() {
 			records = append(records, Record{call.Run, call.generation, call.record, call.isRecordHeld, call, shard})
 			targetBytes -= len(call.record)
@@ -89,7 +90,7 @@ func (table *Table) ResendRecords(records []Record) {
 	}
 	if len(calls) > 0 {
 		shard := calls[0].shard
-		shard.unsent = append(calls, shard.unsent...)
+		shard.unsent.returnCalls(calls)
 		table.addSaveAction(shard)
 	}
 }
