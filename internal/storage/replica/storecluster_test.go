@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -205,11 +206,12 @@ func verifyHost(host *Host[*store.Store]) error {
 // requireIntact verifies the files of all nodes until none is damaged, and then reads every record from each.
 func (c *storeCluster) requireIntact() {
 	c.t.Helper()
+	hosts := maps.Clone(c.hosts) // After a timeout, the last attempt overlaps the cleanup.
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
-		for id, host := range c.hosts {
+		for id, host := range hosts {
 			assert.NoError(t, verifyHost(host), "node %d", id)
 		}
-		for id, host := range c.hosts {
+		for id, host := range hosts {
 			require.NoError(t, host.GetHandle(0).WaitReadBarrier(c.t.Context()),
 				"node %d reports %v", id, host.getState().Report)
 			local, isServing := host.GetHandle(0).GetStateMachine()
