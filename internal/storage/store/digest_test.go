@@ -125,7 +125,9 @@ func TestEveryMissingOrChangedKeyIsFoundAndRepaired(t *testing.T) {
 	require.NoError(t, err)
 	var prefixes []byte
 	for index, key := range page.GetKeys() {
-		prefixes = append(prefixes, key[0])
+		if prefixes = append(prefixes, key[0]); testing.Short() && index%10 != 0 { // as in sampleCases
+			continue
+		}
 		payload, err := decodeValue(key, page.GetValues()[index])
 		require.NoError(t, err)
 		// The suffix is an unknown field of any message.
@@ -250,7 +252,7 @@ func TestRepair_ComputesALostTableOfDigestsWithoutAPeer(t *testing.T) {
 func TestRepair_RestoresABucketThatIsLostTogetherWithItsDigest(t *testing.T) {
 	store, copied, peer := openWithEveryPrefix(t), openWithEveryPrefix(t), openWithEveryPrefix(t)
 	expected := readAllKeys(t, peer)
-	for _, entry := range listRunEntries(t, peer) {
+	for _, entry := range sampleCases(listRunEntries(t, peer)) {
 		keys := makeBucketRange(getBucketName(entry.key))
 		for _, replica := range []*Store{store, copied} {
 			require.NoError(t, errors.Join(replica.database.DeleteRange(keys.Start, keys.End, pebble.NoSync),

@@ -65,7 +65,7 @@ func TestRepair_RemovesEachKeyThatARewindHasDeleted(t *testing.T) {
 	intact, discarded := openRewound(t)
 	faulty, _ := openRewound(t)
 	expected := readAllKeys(t, intact)
-	for _, entry := range discarded {
+	for _, entry := range sampleCases(discarded) {
 		setEntry(t, faulty, entry)
 		require.ErrorIs(t, verifyContent(faulty), datadir.ErrCorrupt, "key %x", entry.key)
 		require.NotErrorIs(t, faulty.GetDamage(), statemachine.ErrHalted)
@@ -78,7 +78,7 @@ func TestRepair_RestoresEachKeyOfARewoundRun(t *testing.T) {
 	intact, _ := openRewound(t)
 	incomplete, _ := openRewound(t)
 	expected := readAllKeys(t, intact)
-	for _, entry := range listRunEntries(t, intact) {
+	for _, entry := range sampleCases(listRunEntries(t, intact)) {
 		require.NoError(t, incomplete.database.Delete(entry.key, pebble.NoSync))
 		require.ErrorIs(t, verifyContent(incomplete), datadir.ErrCorrupt, "key %x", entry.key)
 		requireRepair(t, incomplete, intact)
