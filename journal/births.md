@@ -77,6 +77,16 @@ their recipient. **`diff`** matches agents by id, and holds one flag for each.
 - 1 of 400 simulated seeds repeated a call. A rollback led to a history that removed the agent, which discards its later results, and a second
   rollback brought the first history back. The oracle now treats that like a failed recheck.
 
+## Cost
+
+One run each of 10,000 agents and 40 steps, with 3 shards and an HTTP model that answers at once. The machine's load was about 300, so only the
+CPU time, which is that of all of outstep's processes, says anything. 100,000 living agents and the failover of such a run are unmeasured.
+
+| Run | Ids | CPU time | Largest process |
+| --- | --- | --- | --- |
+| Without `max_agents` | 10,000 | 75 s | 401 MiB |
+| A quarter of the agents replaced in each step | 110,752 | 88 s | 488 MiB |
+
 ## Open
 
 | Gap | Note |
