@@ -52,6 +52,7 @@ that lockstep never makes. The ledger keeps references instead, at 4 numbers for
 - Admission control saw the attempts of a proof as background failures. With 44 to 59 adjacent failing steps on 64 slots, the first minute had a median
   of 2,720 calls of 3,840, and has 3,180 without them. Two of those 16 cases stay at 1,050, for an unknown reason.
 - A step whose newest witness had run on a lost worker never asked for another, and stalled its run. A simulation seed found it.
+- Each failed replay delayed the next by 2.5 s. With 12% of calls failing at random, one simulation seed of 300 missed its deadline. The delay now grows from 0.1 s.
 - Cached replays lowered the mean latency that they were compared with. They no longer count, and the ledger has the expected latency.
 - The end of an outage reset all own failures. With half of the agents failing, false outages recurred, and the run made 65,680 calls
   in 10 minutes without a pause. An outage can cause only one own failure, so it now takes back one.

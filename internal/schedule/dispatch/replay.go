@@ -36,8 +36,8 @@ type stepReplay struct {
 	// call is the latest replay, or nil. No other starts before it has ended, or before nextTime.
 	call     *call
 	nextTime time.Duration
-	// cachedDelay grows while a cache answers the replays.
-	cachedDelay time.Duration
+	// These grow while the replays fail, and while a cache answers them.
+	failureDelay, cachedDelay time.Duration
 }
 
 func getKeptStep(input *pb.KeptInput) world.AgentStep {
@@ -167,10 +167,12 @@ func (run *Run) startReplay(now time.Duration) {
 func (run *Run) finishReplay(now time.Duration, ended *call, outcome pb.Outcome) pb.Outcome {
 	replay := &run.replay
 	if outcome != pb.Outcome_OUTCOME_SUCCEEDED {
-		replay.nextTime = now + maxBackoff/2
+		replay.failureDelay = min(4*replay.failureDelay+2*initialBackoff, maxBackoff/2)
+		replay.nextTime = now + replay.failureDelay
 		slices.Reverse(replay.inputs)
 		return outcome
 	}
+	replay.failureDelay = 0
 	run.dispatcher.pending.Cancels = append(run.dispatcher.pending.Cancels, ended.getAssignment())
 	latency := run.getExpectedLatency(replay.inputs[0])
 	if !replay.acceptsCache && latency > max(minCachedLatency, minCacheSpeedup*(now-ended.startTime)) {
