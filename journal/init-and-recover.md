@@ -68,7 +68,7 @@ Older entries call a quorum recovery a founding, and its proposer the founder.
 ## Checks
 
 `TestSeedsWithMissingVolumes` restarts a majority on empty directories, injects further faults, and returns the volumes. No shard may start an
-epoch meanwhile. 1,200 seeds with 4,677 such outages passed. In all other seeds, the simulated operator issues the command only after a fault
+epoch meanwhile. 1,400 seeds with 5,465 such outages passed. In all other seeds, the simulated operator issues the command only after a fault
 that lost a log, so a shard that asks for it after crashes or moves fails the seed.
 
 The majority rule masked three planted bugs. Waiting for a silent server now needs an old copy to matter, and the fault test of it also
