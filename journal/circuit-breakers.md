@@ -82,8 +82,23 @@ invalid responses, which bounds that.
 A gateway that caches by body, or refuses replays, leaves a step with errors or rejections without a witness. The old rule paused such a
 run in some cases, and in others paused it for an outage.
 
+## The sweep of random backends
+
+The aim was no worse figure in any row, and it was missed. These are the misses on 400 backends, before the rules for bursts and slow workers:
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Share of the best rate | 28 | 22 |
+| Recovery | 42 | 32, but the worst 1% went from 18 to 29 times the target |
+| Failures from load | 56 | 59, with a lower mean (0.030 against 0.037) |
+| Repeated calls | 5 | 4 |
+| Isolation | 0 | 1 |
+
+In two traced cases the capacity controller had fallen into a bad state. With seed 1000129 it held 6 calls a second for 50 s under 29% of
+random rejections, and with seed 1000051 it paced a concurrency limit as a rate.
+
 ## Size
 
 The aim was two thirds of the code, and it was missed. The files of attribution, retries, replays, hangs and endpoint health in `dispatch` and `routing` had
-2,960 lines, and have about 2,900 with skipping and the saved replay. `refusals.go`, `ban.go`, `firstattempts.go` and `routefailures.go` are gone.
+2,960 lines, and had about 2,900 with skipping and the saved replay, before about 200 for slow workers and later fixes. `refusals.go`, `ban.go`, `firstattempts.go` and `routefailures.go` are gone.
 About 1,000 lines for hung calls, slow endpoints, worker pools and isolation were not redesigned.

@@ -36,7 +36,8 @@ func needsHigherSkipLimit(entry *pb.Run) bool {
 func (s *Simulation) raiseSkipLimit(entry *pb.Run) {
 	if uid, model := world.RunUID(entry.Uid), entry.Spec.Model; needsHigherSkipLimit(entry) {
 		s.counts[raisedSkipLimitEvent]++
-		model.MaxSkippedSteps++
+		// The second skip is available until the next faulty step, so a healthy step could take it.
+		model.MaxSkippedSteps = max(2, model.MaxSkippedSteps+1)
 		s.highestSkipLimits[uid] = max(s.highestSkipLimits[uid], model.MaxSkippedSteps)
 	}
 }

@@ -3,9 +3,11 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"os/exec"
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -21,7 +23,7 @@ func TestSeedsWithSkippedSteps(t *testing.T) {
 	t.Cleanup(func() {
 		for _, event := range []string{skipEvent, replayEvent, raisedSkipLimitEvent} {
 			t.Logf("%s: %d", event, counts[event])
-			require.True(t, counts[event] > 0 || seedCount < 8, "no seed reached the event %q", event)
+			assert.True(t, counts[event] > 0 || seedCount < 8, "no seed reached the event %q", event)
 		}
 	})
 	kinds := []uint64{0, firstRemoteSeed, firstIdleSeed, 0, firstRemoteSeed, firstRegionSeed}
@@ -43,18 +45,23 @@ func TestSeedsWithSkippedSteps(t *testing.T) {
 	}
 }
 
-var plantedSkipBugs = []scriptedBug{
-	{
-		"skip beyond the limit", "ownfailures.go", "return remainingCount > 0", "return true",
-		"simulation", "TestSeedsWithSkippedSteps",
-	},
+var plantedSkipBugs = []plantedBug{
+	{"skip beyond the limit", "ownfailures.go", "return remainingCount > 0", "return true", "too many skipped steps"},
 	{
 		"skip without a proof", "ownfailures.go", "	route, ok := run.routes.FindRoute(failed.endpoint)\n",
 		"	route, ok := run.routes.FindRoute(failed.endpoint)\nif run.hasSkipLeft() { retry.skipError = \"x\" }\n",
-		"simulation", "TestSeedsWithSkippedSteps",
+		"skipped healthy step",
 	},
 }
 
 func TestPlantedSkipBugsAreCaught(t *testing.T) {
-	requireBugsFailTheirTests(t, "schedule/dispatch/", "outstep/test/", plantedSkipBugs)
+	for _, bug := range plantedSkipBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlayPath := plantBug(t, "schedule/dispatch/"+bug.file, bug.original, bug.replacement)
+			binaryPath := compileSimulation(t, overlayPath)
+			command := exec.Command(binaryPath, "-test.run", "TestSeedsWithSkippedSteps", "-skip-seed-count", "24")
+			output, _ := command.CombinedOutput()
+			require.Regexp(t, buildViolationPattern(bug.violation), string(output))
+		})
+	}
 }
