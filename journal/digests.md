@@ -66,6 +66,10 @@ My first version took the digests of messages from the index, and verified no re
 that lacked messages served empty inboxes, and a fork through it lost them for good, which the fourth release had prevented. Those digests now
 come from the senders' records, so the replica repairs itself, and a read ahead of the pass derives them on demand.
 
+A replica that had lost a run's metadata also went on denying that run after the conflict was known. One outside a majority now neither serves
+nor leads, but keeps its data. One whose unfinished steps had a gap reopened itself without end, since its digests matched. It now takes a
+peer's checkpoint.
+
 ## Backups
 
 A backup needed no new format. Its scan now verifies what it reads, and the file's own checksums and its cut verify the rest.
@@ -108,7 +112,7 @@ The verification uses one core. The third release was healthy sooner because it 
 - Until a scrub has compared the run's total, an inbox read omits the messages of a bucket that has lost its digest too.
 - A replica that applies the log wrongly, as after a bit flip in memory before the hash, has matching digests. The comparison of replicas would
   have found that. The simulation still compares replicas key by key, which guards against a nondeterministic `Apply`.
-- A record or carried message that was wrong before the upgrade is served until the operator resolves the conflict. It is a known issue.
+- Content other than messages that was wrong before the upgrade is served until the comparison has ended. It is a known issue.
 - A table with a block that no replica can read is still not repaired elsewhere, and its shard cannot move. Replacing a part of its range would
   drop the readable keys around that block. A table that is lost whole has none, so it is now refilled as far as the peers reach.
 - The first read of a step that a rewind has discarded before reads all its records, even for a failover that needs only summaries.

@@ -338,9 +338,12 @@ func (*Command_ConfirmDigests) isCommand_Kind() {}
 
 // DigestSum covers all digests of a record store.
 type DigestSum struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sum   uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	// Only in Command.confirm_digests. Only a majority has this sum, so it ends no migration, and any other replica
+	// stops serving until all agree.
+	IsContested   bool `protobuf:"varint,3,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +390,13 @@ func (x *DigestSum) GetSum() uint64 {
 		return x.Sum
 	}
 	return 0
+}
+
+func (x *DigestSum) GetIsContested() bool {
+	if x != nil {
+		return x.IsContested
+	}
+	return false
 }
 
 // PutLedger replaces the ledger of an active run's catalog entry, without rewriting its settings.
@@ -1328,10 +1338,11 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\vsum_digests\x18\x10 \x01(\x06H\x00R\n" +
 	"sumDigests\x12@\n" +
 	"\x0fconfirm_digests\x18\x11 \x01(\v2\x15.outstep.v1.DigestSumH\x00R\x0econfirmDigestsB\x06\n" +
-	"\x04kind\"-\n" +
+	"\x04kind\"P\n" +
 	"\tDigestSum\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x06R\x03sum\"P\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12!\n" +
+	"\fis_contested\x18\x03 \x01(\bR\visContested\"P\n" +
 	"\tPutLedger\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12*\n" +
 	"\x06ledger\x18\x02 \x01(\v2\x12.outstep.v1.LedgerR\x06ledger\"@\n" +

@@ -14,7 +14,6 @@ import (
 
 	"outstep/internal/cli/localcluster"
 	"outstep/internal/pb"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -52,7 +51,7 @@ func TestAReplicaWhoseOlderDataLacksACatalogEntryDeniesNoSavedStep(t *testing.T)
 		statusCode, _ = fetchURL(t, http.DefaultTransport, url, nil)
 		return statusCode != http.StatusServiceUnavailable
 	})
-	require.Equal(knownbug.ExpectFailure(t), http.StatusOK, statusCode)
+	require.Equal(t, http.StatusOK, statusCode)
 }
 
 // The archive has its unfinished run only in the logs. So the test applies them, and repeats one store's migration.
@@ -87,7 +86,7 @@ func TestAReplicaWhoseOlderDataLacksAnUnfinishedStepIsNotReplacedWithoutEnd(t *t
 	runOutstep(t, "run", filepath.Join(directory, "killed.yaml"), "--data-dir", directory, "--workers", "1")
 
 	startCluster(t, localcluster.Config{Directory: directory})
-	require.Never(knownbug.ExpectFailure(t), func() bool {
+	require.Never(t, func() bool {
 		paths, _ := filepath.Glob(filepath.Join(directory, "server-2/shard-0/state-??*"))
 		return len(paths) > 0
 	}, 20*time.Second, 50*time.Millisecond, "server 2 has replaced its store at least 10 times")

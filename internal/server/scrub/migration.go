@@ -14,7 +14,8 @@ import (
 )
 
 // Each replica computes the digests of an earlier release's data from its own content, errors included. They become
-// final once all voters have the same. A majority would not do: its members may be copies of one wrong replica.
+// final once all voters have the same. A majority would not do: its members may be copies of one wrong replica. So a
+// minority keeps its data, and only stops serving it.
 
 const (
 	migrationPollInterval = 200 * time.Millisecond
@@ -82,6 +83,12 @@ func (scrubber *Scrubber) compareSums(
 	case reportCount == len(voterIDs):
 		groups := slices.SortedFunc(maps.Values(nodeIDsBySum), slices.Compare)
 		conflict := fmt.Sprintf("the groups of servers %v have different data of an earlier release", groups)
+		for sum, nodeIDs := range nodeIDsBySum {
+			if contested := (&pb.DigestSum{Id: request.id, Sum: sum, IsContested: true}); 2*len(nodeIDs) > reportCount {
+				scrubber.config.Storage.Propose(shard,
+					&pb.Command{Kind: &pb.Command_ConfirmDigests{ConfirmDigests: contested}})
+			}
+		}
 		if scrubber.states.storeConflict(shard, conflict) {
 			slog.Error("replicas differ, and none is rebuilt", "shard", shard, "conflict", conflict)
 		}

@@ -185,7 +185,7 @@ func (g *Group[M]) setLimits(limits consensus.Limits) {
 // GetStateMachine returns the state machine once this replica votes and has
 // caught up. It is closed when a checkpoint replaces it or the host stops.
 func (g *Group[M]) GetStateMachine() (current M, ok bool) {
-	if !g.view.Load().IsServing {
+	if !g.view.Load().IsServing || g.machines.getCurrent().IsInMinority() {
 		return current, false
 	}
 	return g.machines.getCurrent(), true

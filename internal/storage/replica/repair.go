@@ -60,7 +60,12 @@ type repairer[M statemachine.StateMachine] struct {
 
 func (g *Group[M]) runRepairs(ctx context.Context) error {
 	var beforeShrinking verification
+	wasInMinority := false
 	for ; ctx.Err() == nil; contexts.Sleep(ctx, damagePollInterval) {
+		if g.machines.getCurrent().IsInMinority() != wasInMinority {
+			wasInMinority = !wasInMinority
+			g.events.push(g.updateDamaged)
+		}
 		isShrinking := g.view.Load().IsShrinking
 		if !isShrinking {
 			beforeShrinking = verification{}
@@ -80,7 +85,8 @@ func (g *Group[M]) runRepairs(ctx context.Context) error {
 
 // updateDamaged treats an unverified copy like a damaged replica, since it may need any other's data too.
 func (g *Group[M]) updateDamaged(core *consensus.Core) {
-	core.SetDamaged(g.firstDamage.Load() != nil || g.machines.hasUnverifiedCopy())
+	isDoubtful := g.machines.hasUnverifiedCopy() || g.machines.getCurrent().IsInMinority()
+	core.SetDamaged(g.firstDamage.Load() != nil || isDoubtful)
 }
 
 func (r *repairer[M]) repairReplica(ctx context.Context, damage error) {

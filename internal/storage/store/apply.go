@@ -25,7 +25,7 @@ func (store *Store) Apply(entries []statemachine.Entry) error {
 			entries, err = store.applyBatch(entries)
 		}
 		if isUnreadable(err) { // The failed batch has written nothing, but has modified runs in memory.
-			store.Halt(err)
+			store.Halt(store.classifyHalt(err))
 		}
 		return err
 	})

@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
+	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 )
 
@@ -40,6 +41,8 @@ type digestMigration struct {
 	state atomic.Pointer[pb.DigestMigration]
 	// sum is the latest one that is computed, or nil.
 	sum atomic.Pointer[pb.DigestSum]
+	// isInMinority is the result of the latest comparison since the store was opened.
+	isInMinority atomic.Bool
 	// mailboxes caches the results of deriveMailboxes.
 	mailboxes *lru.Cache[historyStep, digestTable]
 }
@@ -259,7 +262,22 @@ func (store *Store) sumDigests(iterator *pebble.Iterator) (sum uint64, err error
 
 // confirmDigests requires applyMutex.
 func (store *Store) confirmDigests(agreed *pb.DigestSum) {
-	if own := store.migration.sum.Load(); own != nil && proto.Equal(own, agreed) {
-		store.migration.state.Store(nil)
+	if own := store.migration.sum.Load(); own != nil && own.GetId() == agreed.GetId() {
+		store.migration.isInMinority.Store(own.GetSum() != agreed.GetSum())
+		if own.GetSum() == agreed.GetSum() && !agreed.GetIsContested() {
+			store.migration.state.Store(nil)
+		}
 	}
+}
+
+// IsInMinority implements statemachine.StateMachine.
+func (store *Store) IsInMinority() bool { return store.migration.isInMinority.Load() }
+
+// classifyHalt returns the cause of a halt of Apply. Digests that were computed from incomplete records match them, so
+// no repair would find the gap, and only a peer's checkpoint can fill it.
+func (store *Store) classifyHalt(err error) error {
+	if wrong, exists := errors.AsType[contentError](err); exists && wrong.isGap && store.IsMigrating() {
+		return fmt.Errorf("%w: %w", statemachine.ErrWrongContent, err)
+	}
+	return err
 }

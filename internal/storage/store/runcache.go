@@ -193,7 +193,7 @@ func (store *Store) readVerifiedClocks(run *run) (clockTable, error) {
 		stepCount += int64(max(clock-run.firstStep, 0))
 	}
 	if err == nil && stepCount != progress.GetSavedSteps() { // A bucket is lost together with its digest.
-		err = newContentError(appendRunKey(nil, prefixTotal, run.uid),
+		err = newGapError(appendRunKey(nil, prefixTotal, run.uid),
 			"run %s has %d saved steps, expected %d", run.uid, stepCount, progress.GetSavedSteps())
 	}
 	return table, err

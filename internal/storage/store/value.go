@@ -87,14 +87,20 @@ func isLegacyValue(key, value []byte) bool {
 type contentError struct {
 	key   []byte
 	cause string
+	// isGap is set if the records themselves show that one is missing.
+	isGap bool
 }
 
 func newContentError(key []byte, format string, arguments ...any) error {
-	return contentError{slices.Clone(key), fmt.Sprintf(format, arguments...)}
+	return contentError{key: slices.Clone(key), cause: fmt.Sprintf(format, arguments...)}
+}
+
+func newGapError(key []byte, format string, arguments ...any) error {
+	return contentError{key: key, cause: fmt.Sprintf(format, arguments...), isGap: true}
 }
 
 func newMissingRecordError(uid world.RunUID, step world.AgentStep) error {
-	return newContentError(appendRecordKey(nil, prefixRecord, uid, step),
+	return newGapError(appendRecordKey(nil, prefixRecord, uid, step),
 		"step %d of agent %d in run %s is missing", step.Step, step.Agent, uid)
 }
 
