@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -156,7 +157,12 @@ func changeParamsOfPausedRun(h *harness) {
 		kept := slices.DeleteFunc(modelservice.ListParamChanges(),
 			func(change history.ParamChange) bool { return change.Step >= step })
 		h.town.ParamChanges = append(kept, history.ParamChange{Step: step, Params: []byte(`{"tax":-1}`)})
-		return h.observer.SubmitScenario(h.t.Context())
+		var entries []string
+		for _, change := range h.town.ParamChanges {
+			entries = append(entries, fmt.Sprintf(`{"step":%d,"params":%s}`, change.Step, change.Params))
+		}
+		// Only an override removes the later entries.
+		return h.observer.SubmitScenario(h.t.Context(), "--set=param_changes=["+strings.Join(entries, ",")+"]")
 	}
 	h.waitForStartedCalls()
 	calledStep := h.recorder.GetFrontier().HighestCalledStep

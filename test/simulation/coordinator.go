@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"outstep/internal/pb"
@@ -143,9 +142,6 @@ func (c *coordinatorDriver) decide() {
 	if output.Err != nil {
 		c.logger.Info("coordinator stopped", "node", c.node, "cause", output.Err)
 		c.counts["coordinator restart"]++
-		if strings.Contains(output.Err.Error(), "before the first follows") {
-			c.counts[firstFollowerEvent]++
-		}
 		c.replica.stopCoordinator()
 		c.replica.startCoordinator()
 		return
@@ -175,6 +171,9 @@ func (c *coordinatorDriver) setTimer(deadline time.Duration) {
 
 func (c *coordinatorDriver) executeOutput(output *coordinator.Output) {
 	c.sendToSessions(output)
+	for range output.RevokedRuns {
+		c.counts[reloadEvent]++
+	}
 	for _, command := range output.Commands {
 		c.proposeCommand(command, func() { c.postEvent(coordinator.CommandApplied{}) })
 	}

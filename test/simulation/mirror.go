@@ -118,10 +118,16 @@ func (r *replica) findStandby(uid world.RunUID) int {
 	})
 }
 
+// maxLoadCount ends a seed whose loads keep failing. Each takes so little virtual time that memory would run out first.
+const maxLoadCount = 5000
+
 // loadRun ends with an error if the standby fails, so that the next attempt reads the shards.
 func (c *coordinatorDriver) loadRun(
 	operation coordinator.Operation, result *coordinator.OperationEnded, onEnd func(error),
 ) (cancel func()) {
+	if c.counts["load"]++; c.counts["load"] > maxLoadCount {
+		fail("busy loop: the coordinators have begun %d loads", maxLoadCount)
+	}
 	var feeder *mirrorFeeder
 	index := c.replica.findStandby(operation.Run)
 	if index >= 0 {

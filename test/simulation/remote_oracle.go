@@ -19,7 +19,7 @@ const (
 	fastMoveEvent       = "fast move"
 	followedEvent       = "neighbor only by follows"
 	pendingTravelEvent  = "load before a declared fast move"
-	firstFollowerEvent  = "coordinator restart for the first follower"
+	reloadEvent         = "reload of one run"
 )
 
 // checkRequest applies once the request is loaded, and so also covers those whose responses are never saved.

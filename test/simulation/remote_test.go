@@ -26,8 +26,8 @@ func TestStepsRunAsFarAheadAsTheLookaheadAllows(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// About 1 in 100 seeds reach this restart, since it needs a follower that lags far behind.
-func TestRestartForTheFirstFollowerRepeatsNoCall(t *testing.T) {
+// About 1 in 100 seeds reach this reload, since it needs a follower that lags far behind. Nothing else causes one here.
+func TestReloadForTheFirstFollowerRepeatsNoCall(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	seed := uint64(firstRemoteSeed)
@@ -38,21 +38,21 @@ func TestRestartForTheFirstFollowerRepeatsNoCall(t *testing.T) {
 		})
 		result, err := runScript(seed, getLog(), func(*Simulation) {})
 		require.NoError(t, err)
-		if result.Counts[firstFollowerEvent] > 0 {
+		if result.Counts[reloadEvent] > 0 {
 			require.Zero(t, result.Counts["repeated call"])
 			checkFaultsAtFirstFollower(t, seed)
 			return
 		}
 	}
-	require.Fail(t, "no coordinator restarted")
+	require.Fail(t, "no run was loaded again")
 }
 
-// checkFaultsAtFirstFollower aims each fault at the coordinator, during its restart and just after it.
+// checkFaultsAtFirstFollower aims each fault at the coordinator, during the reload and just after it.
 func checkFaultsAtFirstFollower(t *testing.T, seed uint64) {
 	for index, injected := range slices.Concat(faults, loadFaults) {
 		for _, delay := range []time.Duration{0, 20 * time.Millisecond} {
 			_, err := runScript(seed, getLog(), func(s *Simulation) {
-				require.True(t, s.runUntil(recoveryTimeout, func() bool { return s.counts[firstFollowerEvent] > 0 }))
+				require.True(t, s.runUntil(recoveryTimeout, func() bool { return s.counts[reloadEvent] > 0 }))
 				target := s.findLeader(0).server
 				s.runFor(delay)
 				s.injectFault(injected, target)

@@ -93,12 +93,12 @@ func (observer *Observer) createRun(ctx context.Context) error {
 }
 
 // SubmitScenario submits the run, or its changed scenario.
-func (observer *Observer) SubmitScenario(ctx context.Context) error {
+func (observer *Observer) SubmitScenario(ctx context.Context, flags ...string) error {
 	path, err := observer.config.Scenario.WriteFiles(observer.config.Directory)
 	if err != nil {
 		return err
 	}
-	return observer.RunCommand(ctx, "submit", path, "--run-id", observer.config.RunID)
+	return observer.RunCommand(ctx, append([]string{"submit", path, "--run-id", observer.config.RunID}, flags...)...)
 }
 
 // SetBinary replaces Config.Binary for later commands.
