@@ -29,7 +29,7 @@ The sum is about 34,000 CPU-seconds, or 18 minutes of 32 cores. So no order of t
   Confined to 12 cores with the builds, they would have needed about 10 minutes, while the other 20 were a third idle.
 - **Two runs, not three.** The race detector's run keeps its files in memory. `go test ./...` now runs on the disk, which replaces the third run of the
   storage, server and end-to-end tests. The build cache is in memory, because builds had delayed syncs by 4 s
-  ([bug-tests-disturbed-each-other.md](bug-tests-disturbed-each-other.md)).
+  ([bugs/tests-disturbed-each-other.md](bugs/tests-disturbed-each-other.md)).
 - **No race detector without goroutines.** `dispatch` needed 240 s on one core. The lint for pure packages turned out to allow the `go` statement,
   `errgroup`, and anything in tests, so it now forbids those in the seven skipped packages. `scoreboard` and `coordinator` keep the detector, since their tests run tiles
   concurrently. So does the simulation, whose concurrent seeds would show state that the skipped packages share.

@@ -1,6 +1,6 @@
 # Measuring the context instead of guessing it
 
-**Problem.** A reply to a cut prompt is a wrong answer, and only `usage.prompt_tokens` can show it. The [earlier test](bug-mildly-truncated-prompts.md)
+**Problem.** A reply to a cut prompt is a wrong answer, and only `usage.prompt_tokens` can show it. The [earlier test](bugs/mildly-truncated-prompts.md)
 suspected counts near a multiple of 1,000 or 1,024. A model tester showed two ordinary ways past it. Ollama cuts a prompt that is too long to half of its
 context plus 2, which is no higher than counts that the worker has already seen. It also drops the start of a prompt when the reply reaches the context,
 and then reports the whole prompt. Ollama's source and issue tracker confirm both, and that older versions cut to the context, or to one less.

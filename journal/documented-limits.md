@@ -39,27 +39,27 @@ The [README](../README.md#known-issues) lists the limits that are open bugs. Eac
 
 | Limit | Entry |
 | --- | --- |
-| A restart forgets damage or dropped keys | [restart-forgets-corruption](bug-restart-forgets-corruption.md) |
-| A copy of a cluster changes the original | [recovery-of-a-copy-removed-original-servers](bug-recovery-of-a-copy-removed-original-servers.md) |
-| A damaged log keeps a server from starting; after EIO it still exits, as documented | [bad-sector-discarded-later-log-entries](bug-bad-sector-discarded-later-log-entries.md) |
-| A scan with `allow_unsaved`, or a backup, joins two histories | [reads-join-two-histories](bug-reads-join-two-histories.md) |
-| `restore --check` passes a file that `restore` refuses | [unusable-backup-looks-complete](bug-unusable-backup-looks-complete.md) |
-| An export reports a false rewind | [export-reports-false-rewind](bug-export-reports-false-rewind.md) |
-| Usage names beyond 256 are dropped; runs of earlier releases keep that limit | [usage-names-dropped](bug-usage-names-dropped.md) |
-| A failing run slows others at its URL | [failing-run-slowed-others](bug-failing-run-slowed-others.md) |
-| An outage is blamed on one step | [outage-blamed-on-step](bug-outage-blamed-on-step.md) |
-| A row of totals becomes an agent | [totals-row-became-an-agent](bug-totals-row-became-an-agent.md) |
-| Cached tokens hide a truncation | [mildly-truncated-prompts](bug-mildly-truncated-prompts.md) |
-| The dashboard shows one agent's values under another | [dashboard-showed-another-agents-values](bug-dashboard-showed-another-agents-values.md) |
-| A fork is refused once its origin's id is reused | [fork-accepts-other-origin](bug-fork-accepts-other-origin.md) |
-| SIGSTOP stops no calls | [sigstop-kept-calling](bug-sigstop-kept-calling.md) |
-| Honest token counts are taken for truncation; a constant count still needs `skip_truncation_check` | [numbers-taken-for-truncation](bug-numbers-taken-for-truncation.md) |
-| `serve_steps` fails beside other flags or an event loop | [python-own-flags-and-event-loop](bug-python-own-flags-and-event-loop.md) |
-| NumPy scalars pause a run | [python-numpy-values](bug-python-numpy-values.md) |
-| The dashboard's search, lists, percentages, history, large values and escaping are wrong | [dashboard-controls-and-lists-were-wrong](bug-dashboard-controls-and-lists-were-wrong.md) |
-| The dashboard shows slow calls as a stall | [slow-calls-shown-as-stalled](bug-slow-calls-shown-as-stalled.md) |
-| The dashboard shows an old status, rate or run, and throws after a deletion | [dashboard-showed-an-old-status](bug-dashboard-showed-an-old-status.md) |
-| The dashboard lists neighbors in other rooms | [maps-omit-rooms](bug-maps-omit-rooms.md) |
-| A run stays slow after a rate limit ends | [slow-after-rate-limit](bug-slow-after-rate-limit.md) |
-| A misspelled query parameter is ignored | [misspelled-query-parameter-was-ignored](bug-misspelled-query-parameter-was-ignored.md) |
-| A hung disk blocks the exit; the kernel still can | [hung-disk-prevented-exit](bug-hung-disk-prevented-exit.md) |
+| A restart forgets damage or dropped keys | [restart-forgets-corruption](bugs/restart-forgets-corruption.md) |
+| A copy of a cluster changes the original | [recovery-of-a-copy-removed-original-servers](bugs/recovery-of-a-copy-removed-original-servers.md) |
+| A damaged log keeps a server from starting; after EIO it still exits, as documented | [bad-sector-discarded-later-log-entries](bugs/bad-sector-discarded-later-log-entries.md) |
+| A scan with `allow_unsaved`, or a backup, joins two histories | [reads-join-two-histories](bugs/reads-join-two-histories.md) |
+| `restore --check` passes a file that `restore` refuses | [unusable-backup-looks-complete](bugs/unusable-backup-looks-complete.md) |
+| An export reports a false rewind | [export-reports-false-rewind](bugs/export-reports-false-rewind.md) |
+| Usage names beyond 256 are dropped; runs of earlier releases keep that limit | [usage-names-dropped](bugs/usage-names-dropped.md) |
+| A failing run slows others at its URL | [failing-run-slowed-others](bugs/failing-run-slowed-others.md) |
+| An outage is blamed on one step | [outage-blamed-on-step](bugs/outage-blamed-on-step.md) |
+| A row of totals becomes an agent | [totals-row-became-an-agent](bugs/totals-row-became-an-agent.md) |
+| Cached tokens hide a truncation | [mildly-truncated-prompts](bugs/mildly-truncated-prompts.md) |
+| The dashboard shows one agent's values under another | [dashboard-showed-another-agents-values](bugs/dashboard-showed-another-agents-values.md) |
+| A fork is refused once its origin's id is reused | [fork-accepts-other-origin](bugs/fork-accepts-other-origin.md) |
+| SIGSTOP stops no calls | [sigstop-kept-calling](bugs/sigstop-kept-calling.md) |
+| Honest token counts are taken for truncation; a constant count still needs `skip_truncation_check` | [numbers-taken-for-truncation](bugs/numbers-taken-for-truncation.md) |
+| `serve_steps` fails beside other flags or an event loop | [python-own-flags-and-event-loop](bugs/python-own-flags-and-event-loop.md) |
+| NumPy scalars pause a run | [python-numpy-values](bugs/python-numpy-values.md) |
+| The dashboard's search, lists, percentages, history, large values and escaping are wrong | [dashboard-controls-and-lists-were-wrong](bugs/dashboard-controls-and-lists-were-wrong.md) |
+| The dashboard shows slow calls as a stall | [slow-calls-shown-as-stalled](bugs/slow-calls-shown-as-stalled.md) |
+| The dashboard shows an old status, rate or run, and throws after a deletion | [dashboard-showed-an-old-status](bugs/dashboard-showed-an-old-status.md) |
+| The dashboard lists neighbors in other rooms | [maps-omit-rooms](bugs/maps-omit-rooms.md) |
+| A run stays slow after a rate limit ends | [slow-after-rate-limit](bugs/slow-after-rate-limit.md) |
+| A misspelled query parameter is ignored | [misspelled-query-parameter-was-ignored](bugs/misspelled-query-parameter-was-ignored.md) |
+| A hung disk blocks the exit; the kernel still can | [hung-disk-prevented-exit](bugs/hung-disk-prevented-exit.md) |

@@ -9,7 +9,7 @@ In 96 of them, a server or worker was killed every 3.5 s. The loop differed only
 A fork makes the wake test of its first step at submission, and stores no period for an agent that wakes. A second fork at that very step, whose edits
 remove the cause of the wake, therefore calls the agent, whereas the same edits on the origin let it sleep. Two of 265 scenarios met this.
 It needs no remote effect: release eff135c does the same. There is a second form. If the first fork moves a neighbor away and the second moves it
-back, the neighbor counts as new. Both were [fixed later](bug-fork-cannot-undo-wake.md).
+back, the neighbor counts as new. Both were [fixed later](bugs/fork-cannot-undo-wake.md).
 
 The wake test compares an input with that of the previous step, and a fork has no such input for its first step. The loop kept it from the origin.
 outstep takes the first fork's own next input instead. For an agent that still sleeps, that has no neighbor that the origin's input lacked. So the

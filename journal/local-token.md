@@ -30,4 +30,4 @@ discard paid results because of one wrong restart.
 
 Without TLS, a client does not authenticate a server. So the ports of a local cluster stay reserved while a server is down
 ([local-processes.md](local-processes.md#ports)). A browser tab that outlives the cluster sent the token to whoever listened next, until it
-[signed a challenge instead](bug-dashboard-sent-token-to-next-port-owner.md).
+[signed a challenge instead](bugs/dashboard-sent-token-to-next-port-owner.md).

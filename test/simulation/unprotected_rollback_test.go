@@ -14,7 +14,7 @@ import (
 // rollbackCheckTimeout is the documented time for which a starting replica waits for its peers, less two ticks.
 const rollbackCheckTimeout = 1450 * time.Millisecond
 
-// rollbackWatcher detects the trigger of the known bug in journal/bug-reverted-disk-voted.md: a replica on a reverted
+// rollbackWatcher detects the trigger of the known bug in journal/bugs/reverted-disk-voted.md: a replica on a reverted
 // disk sends Raft messages under its old Raft id, because its wait for a peer that it has not heard has timed out.
 type rollbackWatcher struct {
 	*Simulation
