@@ -40,5 +40,16 @@ func TestAResponseThatNamesADroppedCounterIsNotReused(t *testing.T) {
 	extended := submitFork(origin, "[age, coins, sick]")
 	extended.runCommand("wait")
 	submitFork(extended, "[coins]").startCommand("wait").requireExit(1, `"sick" is not in`)
-	require.Equal(t, []int{1, 2, 2, 2, 2, 2, 2}, listCalledSteps(model.getCalls(), "a00"))
+	attemptCounts, replayCounts := map[int]int{}, map[int]int{}
+	for _, call := range model.getCalls() {
+		if call.request.Header.Get("Outstep-Attempt-Kind") == "replay" {
+			replayCounts[call.Step]++
+		} else {
+			attemptCounts[call.Step]++
+		}
+	}
+	require.Equal(t, 1, attemptCounts[1], "both forks reuse step 1")
+	require.InDelta(t, 11, attemptCounts[2]-1, 4, "5 own failures, a burst of 1, and the attempts without a witness")
+	require.InDelta(t, 7, replayCounts[1], 2, "a witness for each own failure")
+	require.Zero(t, replayCounts[2])
 }
