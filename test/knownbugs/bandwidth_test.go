@@ -137,7 +137,7 @@ func TestTasksThatAProxyHasBufferedStartNoCallAfterAPause(t *testing.T) {
 		c.runCommand("pause", "town")
 		return waitForCalls(3, 3*time.Second)
 	})
-	require.False(knownbug.ExpectFailure(t), hasLateCall, "calls started after pause had returned")
+	require.False(t, hasLateCall, "calls started after pause had returned")
 }
 
 func TestLargeInputsThatAProxyHasBufferedStartNoCallAfterAPause(t *testing.T) {
