@@ -34,6 +34,17 @@ can need the command too, if a server or worker remembers later steps.
 Block-level snapshots keep their ids and hold an ordinary election. A worker's commit only delays that until all voters have answered.
 Blocking it would let a worker that slept through a recovery stop a majority that has only crashed.
 
+## One old copy can still complete a majority
+
+Server 3 lags, server 1 starts on an older copy, and server 2 starts before its volume is mounted. With no surviving worker, the shard
+continued and replaced all 84 records that had been served since the copy. Only the absent volume records that anything followed it.
+If the cluster had stopped at the time of the copy, and server 1 had been moved and server 2 erased, the three directories would be the same.
+That majority has only moved, and must continue by itself, so no rule over those directories can satisfy both cases.
+
+Waiting whenever the majority needs a copy while another voter is empty would close the gap. It was rejected, because a move after the loss
+of one disk would then need `cluster recover`. An operator's statement that a directory is a restored copy would supply the missing fact.
+`TestAnOldCopyAndALaggingReplicaWaitForAnUnmountedVolume` is expected to fail.
+
 ## What the command permits
 
 A permission that is stored with the shard would be replayed: a server that stops right after a recovery still has it at the next failed
