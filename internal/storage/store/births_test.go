@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -333,6 +334,34 @@ func TestBirths_LostRegistryEntryIsCorruptionAndNoAnswer(t *testing.T) {
 	require.NoError(t, model.stores[1].database.Delete(buildLifeEntry(testUID, &child).key, pebble.NoSync))
 	_, err := model.stores[1].FindChildren(testUID, []string{string(child.ID)})
 	require.ErrorIs(t, err, datadir.ErrCorrupt)
+}
+
+func TestBirths_NoClockComesFromABucketThatIsLostTogetherWithItsDigest(t *testing.T) {
+	for _, prefix := range []byte{prefixRecord, prefixLife} {
+		model := openWithBirths(t)
+		// One agent gets two steps ahead of all others, so that no birth or removal tells its clock.
+		living := model.listLiving()[0]
+		record := makeRecord(int(living.Agent), living.Step, 1)
+		for highest := model.buildProgress().GetMaxStep(); int32(record.Step) < highest+2; {
+			record = makeRecord(int(living.Agent), record.Step+1, 1)
+			record.ID = living.ID
+			model.apply(makeFencedSave(testUID, model.generation, record))
+		}
+		store, peer := model.stores[0], model.stores[1]
+		require.NoError(t, store.Flush())
+		require.NoError(t, useIterator(store.database, makePrefixRange(prefix), func(iterator *pebble.Iterator) error {
+			require.True(t, iterator.Last())
+			keys := makeBucketRange(getBucketName(iterator.Key()))
+			return errors.Join(store.database.DeleteRange(keys.Start, keys.End, pebble.NoSync),
+				store.database.Delete(makeDigestKey(keys.Start), pebble.NoSync))
+		}))
+		require.NoError(t, store.Close())
+		store = openStore(t, store.config)
+		err := tryCommands(store, makeFencedSave(testUID, model.generation, record))
+		require.ErrorIs(t, err, statemachine.ErrHalted, "prefix %c", prefix)
+		require.NoError(t, store.Repair(t.Context(), listPeers(peer)), "prefix %c", prefix)
+		require.Equal(t, readAllKeys(t, peer), readAllKeys(t, store))
+	}
 }
 
 func TestBirths_FamilyWithAWrongChildIsIgnoredAsAWhole(t *testing.T) {

@@ -68,6 +68,23 @@ func newClockTable(layout layout, lowest world.Step) clockTable {
 	return table
 }
 
+// countSavedSteps returns pb.Progress.SavedSteps, which omits the first record of each agent.
+func (table *clockTable) countSavedSteps(layout layout) (count int64) {
+	for index, clock := range table.clocks {
+		current := slot{livingSince: layout.firstStep}
+		if layout.hasBirths {
+			current = table.slots[index]
+		}
+		for _, ended := range current.ended {
+			count += int64(ended.last - ended.first)
+		}
+		if !current.isVacant() {
+			count += int64(max(clock-current.livingSince, 0))
+		}
+	}
+	return count
+}
+
 // advanceClock reports whether first is the agent's next step, and if so makes last its clock.
 func (table *clockTable) advanceClock(localIndex int, first, last world.Step) bool {
 	if first != table.clocks[localIndex]+1 {

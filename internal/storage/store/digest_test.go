@@ -277,6 +277,15 @@ func TestApply_TakesNoClockFromAStepThatIsLostTogetherWithItsDigest(t *testing.T
 	require.Equal(t, readAllKeys(t, peer), readAllKeys(t, store))
 }
 
+func TestRead_CausesTheRepairOfAStepThatIsLostTogetherWithItsDigest(t *testing.T) {
+	store, peer := openWithEveryPrefix(t), openWithEveryPrefix(t)
+	deleteRecords(t, store, testUID, world.AgentStep{Step: 3}, world.AgentStep{Agent: 1, Step: 3})
+	require.NoError(t, store.database.Delete(bucketID{testUID, 3, recordBucket}.appendDigestKey(nil), pebble.NoSync))
+	_, err := store.GetRecord(testUID, world.AgentStep{Step: 3})
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
+	requireRepair(t, store, peer)
+}
+
 func TestRepair_CorrectsTheTotalAfterARewindOfALostDigest(t *testing.T) {
 	store, peer := openWithEveryPrefix(t), openWithEveryPrefix(t)
 	require.NoError(t, store.database.Delete(bucketID{testUID, 4, summaryBucket}.appendDigestKey(nil), pebble.NoSync))
@@ -405,6 +414,16 @@ func TestMigration_ServesNoWrongListOfMessagesAndRepairsItFromTheRecords(t *test
 		require.Equal(t, entries, listRunEntries(t, store), name)
 		require.NoError(t, verifyContent(store), name)
 	}
+}
+
+func TestMigration_GapInTheUnfinishedStepsNeedsAPeersCheckpoint(t *testing.T) {
+	store := openWithEveryPrefix(t)
+	deleteRecords(t, store, testUID, world.AgentStep{Agent: 1, Step: 5})
+	removeDigests(t, store)
+	store.runDigestMigration()
+	require.NoError(t, store.Close())
+	store = openStore(t, store.config)
+	require.ErrorIs(t, tryCommands(store, makeFencedSave(testUID, 1, makeRecord(0, 5, 1))), statemachine.ErrInvalid)
 }
 
 func TestMigration_ServesNoRecordThatHadChangedBeforeIt(t *testing.T) {

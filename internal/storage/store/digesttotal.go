@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -80,8 +79,7 @@ func (reader *bucketReader) visitTotals(keys pebble.KeyRange, visit func(*bucket
 // repairTotal restores the digests that the store lacks, and records that their buckets are corrupt. If it lacks none,
 // the total itself may be wrong, which a peer with the same records can confirm.
 func (repair *bucketRepair) repairTotal() error {
-	uid, wrongTotal := decodeTrailingUID(repair.keys.Start), repair.state.getMismatch()
-	restored := map[string]bool{}
+	uid, restored := decodeTrailingUID(repair.keys.Start), map[string]bool{}
 	restoreDigest := func(key, value []byte) error {
 		exists, err := hasKey(repair.database, key)
 		if exists || err != nil {
@@ -99,7 +97,9 @@ func (repair *bucketRepair) repairTotal() error {
 			}
 		}
 		if len(restored) == 0 && repair.hasEqualTotal(read, uid) {
-			wrongTotal = writeDigest(repair.batch, makeTotalKey(uid), repair.state.computed)
+			if err := writeDigest(repair.batch, makeTotalKey(uid), repair.state.computed); err != nil {
+				return err
+			}
 			break
 		}
 	}
@@ -107,7 +107,10 @@ func (repair *bucketRepair) repairTotal() error {
 	for key := range restored { // The record must be durable first, since the total no longer shows the loss.
 		_ = repair.store.handleError(newContentError([]byte(key), "%s had lost its digest", describeKey([]byte(key))))
 	}
-	return errors.Join(wrongTotal, repair.batch.Commit(pebble.NoSync))
+	if err := repair.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	return repair.store.verifyKeys(repair.keys)
 }
 
 func (repair *bucketRepair) hasEqualTotal(read statemachine.PageReader, uid world.RunUID) bool {

@@ -36,6 +36,9 @@ func (store *Store) blockOnError(err error) error {
 func (store *Store) handleError(err error) error {
 	if wrong, isWrong := errors.AsType[contentError](err); isWrong {
 		_ = store.reportDamage(store.getValuesPath(wrong.key), wrong)
+		if wrong.isGap { // Its bucket may have lost its digest too, which only the run's total shows.
+			_ = store.reportDamage(store.getValuesPath(makeTotalKey(decodeTrailingUID(wrong.key[:runKeyBytes]))), wrong)
+		}
 	}
 	switch {
 	case err == nil, errors.Is(err, errRepairedDuringRead):

@@ -72,7 +72,7 @@ func (store *Store) readLives(run *run) (clockTable, error) {
 			step := decodeRecordKey(iterator.Key())
 			index := run.getLocalIndex(step.Agent)
 			if index >= len(table.slots) || table.slots[index].findLife(step.Step).last < step.Step {
-				return newContentError(iterator.Key(), "step %d of agent %d in run %s is outside every life",
+				return newGapError(iterator.Key(), "step %d of agent %d in run %s is outside every life",
 					step.Step, step.Agent, run.uid)
 			}
 			table.clocks[index] = max(table.clocks[index], step.Step+max(decodeSpanLength(iterator.Key())-1, 0))

@@ -184,17 +184,19 @@ func (store *Store) readVerifiedClocks(run *run) (clockTable, error) {
 	if err := store.verifyKeyCounts(run.makeCoveringRange(world.Step(progress.GetMinStep())+1, progress)); err != nil {
 		return clockTable{}, err
 	}
+	var table clockTable
+	var err error
 	if run.hasBirths {
-		return store.readLives(run)
+		table, err = store.readLives(run)
+	} else {
+		table, err = run.readClocks(store.database)
 	}
-	table, err := run.readClocks(store.database)
-	var stepCount int64
-	for _, clock := range table.clocks {
-		stepCount += int64(max(clock-run.firstStep, 0))
-	}
-	if err == nil && stepCount != progress.GetSavedSteps() { // A bucket is lost together with its digest.
+	// A bucket that is lost together with its digest shows only in these counts.
+	actual := [...]int64{table.countSavedSteps(run.layout), int64(table.birthCount), int64(table.removalCount)}
+	expected := [...]int64{progress.GetSavedSteps(), int64(progress.GetBirthCount()), int64(progress.GetRemovalCount())}
+	if err == nil && actual != expected {
 		err = newGapError(appendRunKey(nil, prefixTotal, run.uid),
-			"run %s has %d saved steps, expected %d", run.uid, stepCount, progress.GetSavedSteps())
+			"run %s has %v saved steps, births and removals, expected %v", run.uid, actual, expected)
 	}
 	return table, err
 }

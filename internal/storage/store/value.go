@@ -87,7 +87,7 @@ func isLegacyValue(key, value []byte) bool {
 type contentError struct {
 	key   []byte
 	cause string
-	// isGap is set if the records themselves show that one is missing.
+	// isGap is set if the records themselves show that one is missing. key then begins with a prefix and a run UID.
 	isGap bool
 }
 
