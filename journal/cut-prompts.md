@@ -39,7 +39,44 @@ took one call, and its streamed record equaled the other. Ollama and vLLM were n
 got no answer, which could otherwise crash a server again and again. Behind a proxy no such sign exists, nor for servers with different contexts behind one URL. There, a count that is low for the prompt's length, or that stops
 growing, starts the exact test. With words as the only measure, a cut of 10% passed in a mock whose sentences differ in word length, so bytes are a second measure.
 
-**Remaining.** A cut that is smaller than the noise of those predictions passes, as does a shift during the reply. Prompts that grow past a lowered context
-by 10 tokens a step had 5 such replies accepted (`TestCompletion_AcceptsNoCutAtALoweredContext`, expected to fail). Only a probe after every call, or the server's
-tokenizer, could tell the first of them from a whole prompt, and the former doubles the bill. A server that drops whole blocks, as llama.cpp once did, passes the exact test, since
+Those two signs accepted four cut replies at a context lowered to 2,048, where the earlier test accepted three. Two more now start the exact test: a new
+longest prompt with the count of the previous one, and a count that fills a multiple of 1,024, alone or with `max_tokens`. The second is waived only while
+counts have been exactly predictable, so that identical prompts of 2,048 tokens are not repeated. The table has the cut replies that were accepted in
+30 runs, whose prompts grew by up to about 50 tokens a step past a lowered context. The long-context mock above still gets 203 calls.
+
+| Lowered to | Reply tokens | Before | After |
+| --- | --- | --- | --- |
+| 2,048 | 2 | 76 | 0 |
+| 2,048 | 50 | 121 | 45 |
+| 2,100 to 2,300 | 2 | 95 | 95 |
+| 2,100 to 2,300 | 50 | 147 | 147 |
+
+The first sign thus helps only the longest prompts, where it lowered one test's 5 to 1. My first version of the table's test accepted no cut with short replies,
+because a search probe found the new context by itself; it now begins with a long prompt. My first waiver needed only one correct prediction, and 3 or 4 cuts passed by chance.
+
+The exact test also had a gap behind one URL. It allowed four tokens for each word of padding, so a probe that reached a longer context confirmed a cut of up
+to three times the reply. Once a search probe has shown that a word is one token, it allows an eighth more.
+
+**A fallback model** can answer a probe, or have a shorter context, so measurements and a step's state belong to the served name. Planning for the latest name
+sent probes that the usual model answered, and each counted as too long. Planning only after one step got a name twice discarded every reply of a model that alternates with
+another (201 calls for 100 steps). Now a model is measured if it answers over a fifth of the calls or one step twice, and a misrouted probe is repeated three times.
+With a second model that answers 0, 5, 20 and 50% at random, 3,000 steps took 3,031, 3,233, 3,356 and 3,096 calls, and 0, 19, 67 and 0 of them had an invalid attempt.
+
+**A fixed count**, as from a mock or a flat-rate gateway, does not grow with a probe either, and paused the run. Before that pause, a probe of about 20 words now
+replaces the prompt. If the count does not fall, it is no measurement, until another count appears. A multiple of 1,024 that the prompt may exceed is still refused, as it was
+before the search probes: it is more likely a context than a charge, and a wrong pause is the lesser error.
+
+**Streams.** A plain reply has one model, and an interrupted one fails. So a stream with text from two models, or `[DONE]` without a `finish_reason`, fails like an
+aborted generation, and the same request is repeated. Chunks without text may name a gateway's alias. A reply without usage is saved in both forms, and budgets count it at the mean. But
+many servers omit the usage only from streams, so `stream` could silently disable this check. Such a stream is therefore refused if its prompt needs a probe and no context is declared.
+
+**Remaining.** In two cases the response to a cut prompt is identical to one that a server with enough context could send, and earlier measurements are stale:
+
+- A shift during the reply. Both counts are the true ones, so no prediction helps. These are the 45 above.
+- A cut to an unusual count that is smaller than the noise of the predictions. Another text of that length could have that count, and only the server's tokenizer knows.
+  `TestCompletion_AcceptsNoCutAtALoweredContext` has one, and is expected to fail.
+
+For one server whose context is lowered, a probe sent after each reply would decide both. It doubles the bill of sequential calls. Concurrent calls could share one,
+but each would wait for it, which doubles every step's latency; that was not built. For different contexts behind one URL and one model name, no probe decides a shift: the
+probe may reach the longer context and nothing names the server. Only `context_tokens` closes that case. A server that drops whole blocks, as llama.cpp once did, passes the exact test, since
 padding raises its count. Only the word count and the prediction reveal it. Contexts under 1,024 tokens need `context_tokens` for a shift to be noticed.

@@ -79,6 +79,7 @@ func countTestTokens(text string) (count int) {
 type contextServer struct {
 	policy                                   cutPolicy
 	contextTokens, replyTokens, cachedTokens int
+	model                                    string
 	// onRequest, unless nil, is called first.
 	onRequest func(isPadded bool)
 
@@ -115,8 +116,8 @@ func (server *contextServer) respond(writer http.ResponseWriter, request *openai
 	server.billedCount += keptCount
 	server.maxTotalTokens = max(server.maxTotalTokens, keptCount+replyCount)
 	fmt.Fprint(writer, formatCompletion(`{"say":"`+say+`"}`, fmt.Sprintf(
-		`"usage":{"prompt_tokens":%d,"completion_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}}`,
-		keptCount, replyCount, min(server.cachedTokens, keptCount))))
+		`"model":%q,"usage":{"prompt_tokens":%d,"completion_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}}`,
+		server.model, keptCount, replyCount, min(server.cachedTokens, keptCount))))
 }
 
 func (server *contextServer) start(t *testing.T) *pb.RunSpec {
@@ -291,7 +292,7 @@ func countCutsAfterLowering(t *testing.T) (cutCount int) {
 }
 
 func TestCompletion_NoticesPromptsThatGrowPastALoweredContext(t *testing.T) {
-	require.LessOrEqual(t, countCutsAfterLowering(t), 5)
+	require.LessOrEqual(t, countCutsAfterLowering(t), 1)
 }
 
 func TestCompletion_AcceptsNoCutAtALoweredContext(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,7 +66,7 @@ func TestStream_ReadsEachServersForm(t *testing.T) {
 	for _, body := range []string{
 		formatEvents(greetingEvent, stopEvent, usageEvent),
 		formatEvents(earlyUsage, greetingEvent, usageAtStop, `{"choices":[],"usage":{"total_tokens":0}}`, "[DONE]"),
-		formatEvents(greetingEvent, usageEvent, "[DONE]", "ignored"),
+		formatEvents(greetingEvent, usageEvent, stopEvent, "[DONE]", "ignored"),
 		": comment\n\nevent: ping\ndata: now\n\n" + formatEvents(greetingEvent, stopEvent, usageEvent, "[DONE]"),
 		strings.ReplaceAll(formatEvents(greetingEvent, stopEvent, usageEvent, "[DONE]"), "\n", "\r\n"),
 	} {
@@ -78,15 +79,71 @@ func TestStream_ReadsEachServersForm(t *testing.T) {
 	}
 }
 
-func TestStream_JoinsReasoningAndNamesTheModelOfTheLastText(t *testing.T) {
-	body := formatEvents(`{"model":"","choices":[]}`,
-		`{"model":"large","choices":[{"delta":{"reasoning_content":"why","reasoning":"why"}}]}`,
+func TestStream_JoinsReasoningAndNamesTheModelOfTheText(t *testing.T) {
+	body := formatEvents(`{"model":"","choices":[]}`, `{"model":"alias","choices":[]}`,
+		`{"model":"small","choices":[{"delta":{"reasoning_content":"why","reasoning":"why"}}]}`,
 		`{"choices":[{"delta":{"content":[{"type":"thinking","thinking":" not"}]}}]}`,
 		`{"model":"small",`+greetingEvent[1:], `{"model":"alias",`+stopEvent[1:], "[DONE]")
 	result, err := startStreamService(t, body, false).Call(t.Context(), newTestAttempt())
 	require.NoError(t, err)
 	require.Contains(t, string(result.Output), `"reasoning":"why not"`)
 	require.Equal(t, "small", result.ServedModel)
+}
+
+func TestStream_AnInterruptedOrSplicedGenerationFailsLikeAnAbortedOne(t *testing.T) {
+	const largeEvent = `{"model":"large","choices":[{"delta":{"content":"{\"say\":"}}]}`
+	const smallEvent = `{"model":"small","choices":[{"delta":{"content":"\"hi\"}"}}]}`
+	const largeReasoningEvent = `{"model":"large","choices":[{"delta":{"reasoning":"why"}}]}`
+	for events, expected := range map[string]string{
+		formatEvents(greetingEvent):                     "without a finish_reason",
+		formatEvents(largeEvent):                        "without a finish_reason",
+		formatEvents(largeEvent, smallEvent, stopEvent): `two models, "large" and "small"`,
+		formatEvents(largeReasoningEvent, `{"model":"small",`+greetingEvent[1:], stopEvent): "two models",
+	} {
+		body := events + formatEvents(usageEvent, "[DONE]")
+		failure := requireFailure(t, startStreamService(t, body, false), pb.Outcome_OUTCOME_FAILED)
+		require.Contains(t, failure.Message, expected)
+		require.Equal(t, "[{tokens 9} {prompt_tokens 7} {completion_tokens 2}]", fmt.Sprint(failure.Usage))
+	}
+	caller := startStreamService(t, formatEvents(greetingEvent, "[DONE]"), false)
+	_ = requireFailure(t, caller, pb.Outcome_OUTCOME_FAILED)
+}
+
+func TestStream_AReplyThatMayBeCutNeedsItsUsage(t *testing.T) {
+	var hasUsage atomic.Bool
+	handler := openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
+		writer.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprint(writer, formatEvents(greetingEvent, stopEvent))
+		if hasUsage.Load() {
+			count := countTestTokens(request.Messages[1].Content)
+			fmt.Fprintf(writer, formatEvents(`{"usage":{"prompt_tokens":%d}}`), count)
+		}
+		fmt.Fprint(writer, formatEvents("[DONE]"))
+	})
+	spec := newCompletionSpec(startService(t, handler.ServeHTTP).URL + "/v1")
+	spec.Model.Openai.Stream, spec.Model.Openai.Prompt = true, "{{.Agent.Private.text}}"
+	caller, attempt := newTestCaller(t, spec, nil), newWordAttempt(700)
+
+	result, failure := runStep(t, newWordAttempt(5), caller)
+	require.Nil(t, failure)
+	require.Empty(t, result.Usage, "the dispatcher must learn that it cannot enforce a usage budget")
+	_, failure = runStep(t, attempt, caller)
+	require.NotNil(t, failure, "the reply was accepted")
+	require.Contains(t, failure.Message, "model.openai.stream=false")
+	require.Equal(t, pb.Outcome_OUTCOME_FATAL, failure.Outcome)
+
+	hasUsage.Store(true)
+	_, failure = runStep(t, attempt, caller)
+	require.Nil(t, failure)
+	hasUsage.Store(false)
+	_, failure = runStep(t, attempt, caller)
+	require.NotNil(t, failure, "the reply was accepted")
+	require.Contains(t, failure.Message, "no usage.prompt_tokens")
+	require.Equal(t, pb.Outcome_OUTCOME_FAILED, failure.Outcome, "a server that has counted may count again")
+
+	spec.Model.Openai.ContextTokens = 4096
+	_, failure = runStep(t, attempt, newTestCaller(t, spec, nil))
+	require.Nil(t, failure)
 }
 
 func TestStream_NoPrefixOfAStreamIsAcceptedWithoutItsUsage(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/openaitest"
 )
 
@@ -32,7 +31,7 @@ func startCountingServer(t *testing.T, getUsage func(promptTokens int) string) *
 // expectedCount includes the refused reply. TestCompletion_AcceptsNoCutAtALoweredContext covers the others.
 func TestCompletion_RefusesATokenCountThatStopsGrowingWithThePrompt(t *testing.T) {
 	for _, test := range []struct{ contextTokens, keptTokens, expectedCount int }{
-		{2048, 2048, 5}, {3000, 2744, 1}, {4096, 2500, 1},
+		{2048, 2048, 1}, {3000, 2744, 1}, {4096, 2500, 1},
 	} {
 		var isLowered atomic.Bool
 		caller := startCountingServer(t, func(count int) string {
@@ -84,12 +83,70 @@ func TestCompletion_RefusesACutOfAFewTokensOrBehindCachedTokens(t *testing.T) {
 	}
 }
 
-func TestCompletion_AcceptsAFixedCharge(t *testing.T) {
-	caller := startCountingServer(t, func(int) string { return `"prompt_tokens":1000` })
-	requireWholeReply(t, newWordAttempt(40), caller) // This prompt has fewer bytes than the reported tokens.
-	var failure *Error
-	for wordCount := 50; wordCount < 240 && failure == nil; wordCount += 10 {
-		_, failure = runStep(t, newWordAttempt(wordCount), caller)
+func TestCompletion_RepeatsNoWholePromptThatHasAUsualContextsCount(t *testing.T) {
+	callCount := 0
+	caller := startCountingServer(t, func(count int) string {
+		callCount++
+		return fmt.Sprintf(`"prompt_tokens":%d`, count)
+	})
+	for range 5 {
+		requireWholeReply(t, newWordAttempt(1024), caller)
 	}
-	require.Nil(knownbug.ExpectFailure(t), failure)
+	require.Equal(t, 5+1, callCount, "the steps, and one search probe")
+}
+
+func TestCompletion_RefusesAFixedCountThatIsAUsualContext(t *testing.T) {
+	caller := startCountingServer(t, func(int) string { return `"prompt_tokens":2048` })
+	requireWholeReply(t, newWordAttempt(40), caller)
+	requireTruncationError(t, newWordAttempt(1100), caller)
+}
+
+func TestCompletion_AcceptsAFixedCharge(t *testing.T) {
+	for _, fixedCount := range []int{250, 300, 1000, 2000, 5000} {
+		for _, wordCounts := range [][]int{{40, 50, 100, 150, 200, 230, 600}, {600, 40, 610}, {8000, 9000}} {
+			callCount := 0
+			getUsage := func(int) string {
+				callCount++
+				return fmt.Sprintf(`"prompt_tokens":%d`, fixedCount)
+			}
+			workers := []*Caller{startCountingServer(t, getUsage), startCountingServer(t, getUsage)}
+			for _, wordCount := range wordCounts {
+				requireWholeReply(t, newWordAttempt(wordCount), workers...)
+				requireWholeReply(t, newWordAttempt(wordCount), workers[0])
+			}
+			callCount = 0
+			requireWholeReply(t, newWordAttempt(10_000), workers[0])
+			require.Equal(t, 1, callCount, "calls for a fixed count of %d after %v", fixedCount, wordCounts)
+		}
+	}
+}
+
+func TestCompletion_RefusesAServerThatCutsEveryPromptToOneCount(t *testing.T) {
+	for _, keptTokens := range []int{250, 300, 1000, 2000} {
+		for _, wordCount := range []int{1100, 8000} {
+			var isFixed atomic.Bool
+			caller := startCountingServer(t, func(count int) string {
+				if isFixed.Load() || count > keptTokens {
+					count = keptTokens
+				}
+				return fmt.Sprintf(`"prompt_tokens":%d`, count)
+			})
+			requireTruncationError(t, newWordAttempt(wordCount), caller)
+
+			isFixed.Store(true)
+			requireWholeReply(t, newWordAttempt(wordCount), caller)
+			isFixed.Store(false)
+			requireWholeReply(t, newWordAttempt(100), caller) // Another count ends the exemption.
+			requireTruncationError(t, newWordAttempt(wordCount), caller)
+		}
+	}
+}
+
+func TestCompletion_AppliesADeclaredContextToAFixedCount(t *testing.T) {
+	for _, fixedCount := range []int{90, 1000} {
+		usage := fmt.Sprintf(`"usage":{"prompt_tokens":%d,"completion_tokens":20}`, fixedCount)
+		spec := newCompletionSpec(startFixedService(t, 200, formatCompletion(greeting, usage)))
+		spec.Model.Openai.Prompt, spec.Model.Openai.ContextTokens = strings.Repeat("word ", 3000), 2048
+		requireTruncationError(t, newTestAttempt(), newTestCaller(t, spec, nil))
+	}
 }

@@ -12,14 +12,21 @@ import (
 // Any attempt becomes a search probe if its worker lacks a measurement; see window.go. A reply that the measurements do
 // not prove whole is followed by a step probe, which adds one word for each token of that reply. The count grows by as
 // much only if prompt and reply fit. Any worker may make the next attempt, so the step's state is in the error.
+//
+// Before a count that does not grow pauses the run, a short probe replaces the prompt. A count that does not fall
+// either is no measurement.
 const (
 	// paddingWord is one token in every usual tokenizer.
 	paddingWord     = " the"
 	minPaddingCount = 16
+	// shortPrompt names JSON, because some servers refuse a response_format otherwise.
+	shortPrompt = "Reply in JSON."
 	// The padding may add growthTolerance fewer tokens than it has words.
 	growthTolerance = 4
 	// shortReplyTokens is the lowest limit on a reply that all servers accept.
 	shortReplyTokens = 16
+	// bytesPerToken estimates the count of a prompt before the server has reported any.
+	bytesPerToken = 4
 	// maxExpectedReplyTokens bounds the reply that the first search probe allows for.
 	maxExpectedReplyTokens = 4096
 	// maxCauseBytes bounds the part of a reply's error that a prompt quotes.
@@ -29,9 +36,9 @@ const (
 
 // probePlan is zero for an attempt that sends the original request.
 type probePlan struct {
-	paddingCount  int64
-	hasShortReply bool
-	// search is nil for a step probe.
+	paddingCount                  int64
+	hasShortPrompt, hasShortReply bool
+	// search is nil for a step probe and a short probe.
 	search *searchProbe
 }
 
@@ -47,11 +54,13 @@ func (pending *PendingStep) PlanProbe(windows *ContextWindows, mayWait bool) <-c
 	}
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	pending.window, pending.hasTrend = window, window.trend.byLength.sampleCount > 0
+	pending.windows, pending.window, pending.hasTrend = windows, window, window.trend.byLength.sampleCount > 0
 	call, promptSize := pending.predictCounts()
 	isMeasured := window.isUncounted || window.isMeasured(call, pending.adapter.getDeclaredTokens())
 	switch {
-	case state.stage == stageSuspected || state.stage == stageRefused || state.stage == stageConfirmed:
+	case state.stage == stageCutOrFixed:
+		pending.plan = probePlan{paddingCount: minPaddingCount, hasShortPrompt: true, hasShortReply: true}
+	case state.stage != stageNone && state.stage != stageUnmeasured:
 	case isMeasured || window.limitTokens > 0:
 	case window.searchProbeDone == nil:
 		if probe, ok := window.planSearchProbe(call, promptSize, pending.getMaxProbeSize(promptSize)); ok {
@@ -72,7 +81,6 @@ func (pending *PendingStep) PlanProbe(windows *ContextWindows, mayWait bool) <-c
 
 // predictCounts returns the counts that the measurements should cover, and an estimate of the prompt's count.
 func (pending *PendingStep) predictCounts() (call sample, promptSize int64) {
-	const bytesPerToken = 4
 	window, bounds := pending.window, pending.promptBounds
 	if pending.probe.stage != stageNone {
 		return bounds.newSample(pending.probe.prompt, pending.probe.reply), pending.probe.prompt

@@ -130,8 +130,9 @@ type PendingStep struct {
 	rejectedCount int
 
 	probe probeState
-	// PlanProbe sets these. hasTrend says whether window had accepted a reply by then.
+	// PlanProbe sets these. window is that of the expected model, and hasTrend says whether it had accepted a reply.
 	plan     probePlan
+	windows  *ContextWindows
 	window   *contextWindow
 	hasTrend bool
 }
@@ -190,6 +191,11 @@ func (adapter *Adapter) PrepareStep(request *world.Request, previousError string
 func (pending *PendingStep) EncodeRequest() ([]byte, error) {
 	fields := pending.fields
 	pending.fields = completionRequest{}
+	if pending.plan.hasShortPrompt {
+		for index := range fields.Messages {
+			fields.Messages[index].Content = shortPrompt
+		}
+	}
 	fields.Messages[len(fields.Messages)-1].Content += strings.Repeat(paddingWord, int(pending.plan.paddingCount))
 	if pending.plan.hasShortReply {
 		fields.FixedFields = pending.adapter.shortReplyFields

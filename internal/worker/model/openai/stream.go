@@ -26,12 +26,14 @@ type chunk struct {
 
 // streamedCompletion accumulates chunks.
 type streamedCompletion struct {
-	// fields has the latest usage and timings, which are totals, and the model of the latest text.
+	// fields has the latest usage and timings, which are totals, and the model of the text, or else of the first chunk.
 	fields                      envelope
 	content, reasoning, refusal strings.Builder
 	textBytes                   int
 	finishReason                string
 	choiceError                 map[string]any
+	// textModel is the name in the first chunk that has both a name and text.
+	textModel string
 	// hasFinalUsage is set if a usage has come with or after finishReason.
 	hasFinalUsage bool
 }
@@ -49,6 +51,10 @@ func ReadStream(reader io.Reader, endsAtClose bool) ([]byte, error) {
 		case len(data) == 0 || event.Type == "ping":
 			continue
 		case string(data) == "[DONE]":
+			if completion.finishReason == "" { // Gateways send [DONE] after a lost upstream connection too.
+				completion.recordError("the stream ended without a finish_reason; " +
+					"if the server never sends one, set model.openai.stream=false")
+			}
 			return completion.encodeBody()
 		case json.Unmarshal(data, &next, jsonOptions) != nil:
 			return nil, fmt.Errorf("%w: an event is no JSON object", ErrMalformedStream)
@@ -92,8 +98,15 @@ func (completion *streamedCompletion) addChunk(next *chunk) error {
 		}
 	}
 	fields := &completion.fields
-	if name, _ := next.Model.(string); name != "" && (fields.Model == nil || completion.textBytes > previousBytes) {
-		fields.Model = name
+	switch name, _ := next.Model.(string); {
+	case name == "":
+	case completion.textBytes == previousBytes: // A gateway may name its alias in the chunks that it adds.
+		fields.Model = cmp.Or(fields.Model, any(name))
+	case completion.textModel == "":
+		fields.Model, completion.textModel = name, name
+	case name != completion.textModel:
+		completion.recordError(fmt.Sprintf("the stream has text from two models, %.64q and %.64q",
+			completion.textModel, name))
 	}
 	if parseUsage(next.Usage, nil).listUsage() != nil {
 		fields.Usage, completion.hasFinalUsage = next.Usage, completion.finishReason != ""
@@ -114,6 +127,13 @@ func (completion *streamedCompletion) addDelta(delta *replyMessage) error {
 		return fmt.Errorf("the reply exceeds %d bytes", maxStreamBytes)
 	}
 	return err
+}
+
+// recordError makes the call fail like one whose generation the server aborted, unless it has an error already.
+func (completion *streamedCompletion) recordError(message string) {
+	if completion.choiceError == nil {
+		completion.choiceError = map[string]any{"message": message}
+	}
 }
 
 // encodeError returns an error that precedes all text as it is, so that its code classifies it. So does one about the

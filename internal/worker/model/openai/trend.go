@@ -1,6 +1,9 @@
 package openai
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // A context that is lowered during a run invalidates the measurements, and no response says so. Unless the worker
 // sees the server restart, only the counts can show it: they fall below those of earlier prompts of the same length, or
@@ -13,12 +16,22 @@ const (
 	// A density is low if it is below the mean by deviationFactor mean deviations, plus densityTolerance of the mean.
 	deviationFactor  = 3
 	densityTolerance = 0.02
+	// Most contexts are multiples of usualContextStep.
+	usualContextStep = 1024
+	// predictionTolerance is the error of a predicted count that rounding explains.
+	predictionTolerance = 2
+	// After a greater error, a prediction proves nothing until minExactCount consecutive ones have held.
+	minExactCount = 16
 )
 
 // countTrend predicts counts from two measures of a prompt, since each is steady for texts for which the other is not.
 type countTrend struct {
 	byLength, byBytes densityTrend
 	plateau           plateauDetector
+	// accepted is the latest call whose reply may be saved, and longest is the one with the greatest length.
+	accepted, longest sample
+	// missingExactCount is the number of predictions that must still hold.
+	missingExactCount int
 }
 
 func (call sample) getLengthDensity() float64 {
@@ -26,6 +39,31 @@ func (call sample) getLengthDensity() float64 {
 }
 func (call sample) getByteDensity() float64 {
 	return float64(call.prompt) / float64(max(call.byteCount, 1))
+}
+
+// predictsCount reports whether call has the density of reference, to within toleranceTokens.
+func (reference sample) predictsCount(call sample, toleranceTokens int64) bool {
+	return math.Abs(reference.getLengthDensity()*float64(call.length)-float64(call.prompt)) <= float64(toleranceTokens)
+}
+
+// isUsualContext allows for a server that keeps one token less than its context.
+func isUsualContext(count int64) bool { return count > 1 && (count+1)%usualContextStep <= 1 }
+
+// mayBeNewLimit finds a cut that is too small to make the density low. The count is then that of a shorter prompt, or
+// it fills a usual context, and the earlier prompts do not predict it exactly.
+func (window *contextWindow) mayBeNewLimit(call sample, maxReplyTokens int64) bool {
+	longest, reference := window.trend.longest, cmp.Or(window.trend.accepted, window.probed)
+	switch {
+	case call.prompt < minTrendTokens || reference.prompt == 0:
+		return false
+	case call.prompt == longest.prompt && call.length > longest.length:
+		return true
+	case isEqualCount(call.prompt, window.confirmed.prompt) && call.length <= window.confirmed.length:
+		return false
+	default:
+		return (isUsualContext(call.prompt) || isUsualContext(call.prompt+maxReplyTokens)) &&
+			(window.trend.missingExactCount > 0 || !reference.predictsCount(call, predictionTolerance))
+	}
 }
 
 func (trend *countTrend) isDensityLow(call sample) bool {
@@ -40,6 +78,13 @@ func (trend *countTrend) addToPlateau(call sample) bool {
 
 // addAccepted takes a call whose reply may be saved.
 func (trend *countTrend) addAccepted(call sample) {
+	trend.missingExactCount = max(trend.missingExactCount-1, 0)
+	if trend.accepted.prompt > 0 && !trend.accepted.predictsCount(call, predictionTolerance) {
+		trend.missingExactCount = minExactCount
+	}
+	if trend.accepted = call; call.length >= trend.longest.length {
+		trend.longest = call
+	}
 	trend.byLength.addDensity(call.getLengthDensity())
 	trend.byBytes.addDensity(call.getByteDensity())
 }

@@ -27,44 +27,83 @@ func (pending *PendingStep) checkTruncation(reply *output) error {
 	} else if call.reply == 0 {
 		call.reply = computeTokenBounds(reply.Content, reply.Reasoning).min
 	}
-	declaredTokens := pending.adapter.getDeclaredTokens()
-	if count := cmp.Or(call.prompt, bounds.min); declaredTokens > 0 && count+call.reply > declaredTokens {
-		return fmt.Errorf("%w: it truncated the prompt: %d prompt and %d reply tokens exceed "+
-			"model.openai.context_tokens (%d); %s", ErrServerSettings, count, call.reply, declaredTokens, contextAdvice)
+	err := pending.adapter.checkDeclaredContext(cmp.Or(call.prompt, bounds.min), call.reply)
+	if err != nil || pending.window == nil { // The window is nil with skip_truncation_check.
+		return err
 	}
-	if pending.window == nil { // skip_truncation_check is set
-		return nil
+	window, state := pending.selectServedWindow(), &pending.probe
+	if digest := computeModelDigest(pending.ServedModel); digest != state.modelDigest {
+		state.stage, state.modelDigest = stageNone, digest
 	}
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	if call.prompt == 0 && pending.needsStreamedCount(call) {
+		return window.buildMissingCountError()
+	}
+	count := window.getPromptCount(tokens)
+	if count == window.fixedCount || state.stage == stageFixed && count == state.prompt {
+		window.isUncounted, window.fixedCount = true, count
+		return pending.adapter.checkDeclaredContext(bounds.min, call.reply)
+	}
+	window.fixedCount = 0
 	if call.prompt >= minPromptTokens && int64(tokens.maxPrompt)+promptCountTolerance < bounds.min {
+		if window.mayBeFixedCount(count, bounds) {
+			return state.buildError(stageCutOrFixed, count, call.reply)
+		}
 		return fmt.Errorf("%w: it truncated the prompt from at least %d tokens to %d (usage.prompt_tokens); %s",
 			ErrServerSettings, bounds.min, call.prompt, truncationAdvice)
 	}
 	// No text has more tokens than bytes. A real reply can, if the server hides its reasoning.
 	isPlaceholder := call.prompt == 0 || call.prompt > bounds.byteCount ||
 		call.prompt < minPromptTokens && call.reply > int64(len(reply.Content)+len(reply.Reasoning))
-	window := pending.window
-	window.mutex.Lock()
-	defer window.mutex.Unlock()
 	window.isUncounted = isPlaceholder || window.isUncounted && call.prompt < minCutTokens
 	if window.isUncounted {
+		return pending.adapter.checkDeclaredContext(bounds.min, call.reply)
+	}
+	call.prompt = count
+	return pending.checkCounts(window, call)
+}
+
+func (adapter *Adapter) checkDeclaredContext(promptTokens, replyTokens int64) error {
+	declaredTokens := adapter.getDeclaredTokens()
+	if declaredTokens == 0 || promptTokens+replyTokens <= declaredTokens {
 		return nil
 	}
-	call.prompt = window.getPromptCount(tokens)
-	return pending.checkCounts(call)
+	return fmt.Errorf("%w: it truncated the prompt: %d prompt and %d reply tokens exceed "+
+		"model.openai.context_tokens (%d); %s",
+		ErrServerSettings, promptTokens, replyTokens, declaredTokens, contextAdvice)
+}
+
+// needsStreamedCount reports whether the reply is streamed, and only its count could prove it whole. Many servers omit
+// the usage only from streams, and model.openai.stream must not disable a check that a plain reply would get.
+func (pending *PendingStep) needsStreamedCount(call sample) bool {
+	call.prompt = call.byteCount / bytesPerToken
+	return pending.adapter.settings.GetStream() && pending.adapter.getDeclaredTokens() == 0 &&
+		call.getNeededTokens() > minContextTokens
+}
+
+// buildMissingCountError is fatal unless the server has reported a count before.
+func (window *contextWindow) buildMissingCountError() error {
+	const message = "the stream has no usage.prompt_tokens, which would show a truncated prompt; " +
+		"set model.openai.stream=false, or declare model.openai.context_tokens"
+	if window.keptTokens > 0 || window.latest.prompt > 0 {
+		return &APIError{Message: message, Status: 500}
+	}
+	return fmt.Errorf("%w: %s", ErrServerSettings, message)
 }
 
 // checkCounts requires that the caller holds the window's mutex.
-func (pending *PendingStep) checkCounts(call sample) error {
-	window, state, adapter := pending.window, pending.probe, pending.adapter
+func (pending *PendingStep) checkCounts(window *contextWindow, call sample) error {
+	state, adapter := pending.probe, pending.adapter
 	window.latest, window.longestReply = call, max(window.longestReply, call.reply)
 	window.recordCount(call.prompt)
 	isPlateau := window.trend.addToPlateau(call)
 	// The first calls only establish the trend.
-	isSuspected := isPlateau || pending.hasTrend && window.trend.isDensityLow(call) ||
+	isSuspected := isPlateau || (pending.hasTrend || window != pending.window) && window.trend.isDensityLow(call) ||
 		window.mayBeCut(call, adapter.getDeclaredTokens(), adapter.getMaxReplyTokens())
 	switch {
 	case state.stage == stageConfirmed && isEqualCount(call.prompt, state.prompt) && call.reply <= state.reply:
-	case isSuspected && !window.resemblesConfirmed(call):
+	case isSuspected && !window.resemblesConfirmed(call), window.mayBeNewLimit(call, adapter.getMaxReplyTokens()):
 		window.suspected = call
 		return state.buildError(stageSuspected, call.prompt, call.reply)
 	case !window.isMeasured(call, adapter.getDeclaredTokens()):

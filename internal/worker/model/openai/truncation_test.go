@@ -128,7 +128,10 @@ func TestBuildResponse_AcceptsOneCountForNumbersOfDifferentWidths(t *testing.T) 
 }
 
 func TestProbeError_KeepsTheCauseThatARetryQuotes(t *testing.T) {
-	state := probeState{stageSuspected, 999, 1 << 30, 1 << 30, "reply 20: " + strings.Repeat("x", maxCauseBytes)}
+	state := probeState{
+		stageCutOrFixed, 999, 1 << 30, 1 << 30, computeModelDigest("mock"),
+		"reply 20: " + strings.Repeat("x", maxCauseBytes),
+	}
 	message := state.buildError(state.stage, state.prompt, state.reply).Error()
 	require.Less(t, len(message), 1<<10)
 	require.Equal(t, state, parseProbeError(message))

@@ -37,33 +37,7 @@ func (call sample) getNeededTokens() int64 {
 
 func isEqualCount(first, second int64) bool { return max(first-second, second-first) <= countTolerance }
 
-// ContextWindows holds what is known of the contexts at one URL. It is safe for concurrent use.
-type ContextWindows struct {
-	// URLIndex identifies the URL in the run.
-	URLIndex int
-	// windowsByModel maps a requested name to its *contextWindow.
-	windowsByModel sync.Map
-}
-
-// ResetBounds follows a sign that the server may have restarted, which is how a context is lowered.
-func (windows *ContextWindows) ResetBounds() {
-	for _, value := range windows.windowsByModel.Range {
-		window := value.(*contextWindow)
-		window.mutex.Lock()
-		window.contextBounds = contextBounds{excessiveSize: window.failedSize, failedSize: window.failedSize}
-		window.mutex.Unlock()
-	}
-}
-
-func (windows *ContextWindows) getWindow(model string) *contextWindow {
-	window, exists := windows.windowsByModel.Load(model)
-	if !exists {
-		window, _ = windows.windowsByModel.LoadOrStore(model, &contextWindow{})
-	}
-	return window.(*contextWindow)
-}
-
-// contextWindow belongs to one model at one URL. Its methods require that the caller holds mutex.
+// contextWindow belongs to one served model at one URL. Its methods require that the caller holds mutex.
 type contextWindow struct {
 	mutex sync.Mutex
 	// searchProbeDone is not nil while a search probe is in flight, and is closed when that ends.
@@ -94,12 +68,18 @@ type contextBounds struct {
 type callHistory struct {
 	// isUncounted is set while the server reports no count, or a placeholder.
 	isUncounted bool
+	// fixedCount is what the server reports even for a short probe, or 0.
+	fixedCount int64
 	// omitsCache is set once a response has shown that prompt_tokens lacks the cached tokens.
 	omitsCache bool
 
 	// latest and longestReply predict the counts of the next call.
 	latest       sample
 	longestReply int64
+
+	// probed is the prompt of the latest search probe that fitted and was mostly padding. Its count is that of the
+	// probe, less one token for each word of padding.
+	probed sample
 
 	// suspected and confirmed are the latest calls that needed a step probe, and that one has proven whole.
 	suspected, confirmed   sample
@@ -144,6 +124,21 @@ func (window *contextWindow) resemblesConfirmed(call sample) bool {
 	return isEqualCount(call.prompt, window.confirmed.prompt) && call.length <= window.confirmed.length*5/4
 }
 
+// mayBeFixedCount reports whether the server may report count for every prompt, as a mock or a flat-rate gateway does.
+// That does not excuse a count that is a usual context and that the prompt may exceed.
+func (window *contextWindow) mayBeFixedCount(count int64, bounds tokenBounds) bool {
+	return count >= window.keptTokens && (count > bounds.max || !isUsualContext(count))
+}
+
+// getMaxGrowth returns the most tokens that paddingCount words can add to a prompt.
+func (window *contextWindow) getMaxGrowth(paddingCount int64) int64 {
+	accepted := window.trend.accepted
+	if accepted.prompt > 0 && window.probed.predictsCount(accepted, accepted.prompt/16) { // A word is one token.
+		return paddingCount*9/8 + countTolerance
+	}
+	return paddingCount*int64(len(paddingWord)) + countTolerance
+}
+
 func (window *contextWindow) recordConfirmed(call sample) {
 	window.confirmed, window.longestConfirmedLength = call, max(window.longestConfirmedLength, call.length)
 	window.trend.addConfirmed(call)
@@ -181,8 +176,8 @@ func (window *contextWindow) planSearchProbe(call sample, promptSize, maxSize in
 	return probe, true
 }
 
-// recordSearchProbe takes the count of a probe that the server has answered.
-func (window *contextWindow) recordSearchProbe(probe searchProbe, count int64) {
+// recordSearchProbe takes the count of a probe that the server has answered, and the bounds of its unpadded prompt.
+func (window *contextWindow) recordSearchProbe(probe searchProbe, count int64, bounds tokenBounds) {
 	switch {
 	case count < minCutTokens:
 		window.isUncounted = true
@@ -195,6 +190,8 @@ func (window *contextWindow) recordSearchProbe(probe searchProbe, count int64) {
 	// Either way the interval between the bounds halves, so the search ends.
 	if count < (probe.lowerSize+probe.size)/2 {
 		window.recordExcessiveProbe(probe)
+	} else if count > probe.paddingCount && 2*probe.paddingCount >= probe.size {
+		window.probed = bounds.newSample(count-probe.paddingCount, 0)
 	}
 	window.recordCount(count)
 }

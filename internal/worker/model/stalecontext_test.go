@@ -1,0 +1,90 @@
+package model
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCompletion_AcceptsNoPromptCutToAUsualContextAfterItIsLowered(t *testing.T) {
+	for _, name := range []string{"Clamps", "ReservesMaxTokens", "KeepsHalf"} {
+		for seed := range uint64(12) {
+			random := rand.New(rand.NewPCG(seed, 2))
+			server := &contextServer{policy: cutPolicies[name], contextTokens: 1 << 20}
+			caller, phrases := newTestCaller(t, server.start(t), nil), testPhrases[seed%3]
+			requireWholeReply(t, newTextAttempt(phrases, 500), caller) // No later prompt needs a search probe.
+			requireWholeReply(t, newTextAttempt(phrases, 110), caller)
+			server.contextTokens = 2048
+			for phraseCount := 110; ; phraseCount += 1 + random.IntN(5) {
+				result, failure := runStep(t, newTextAttempt(phrases, phraseCount), caller)
+				if failure != nil {
+					require.Contains(t, failure.Message, "truncated the prompt")
+					break
+				}
+				require.Equal(t, `{"says":"whole"}`, string(result.Public), "%s, seed %d", name, seed)
+			}
+		}
+	}
+}
+
+func TestCompletion_AProbeAtALongerContextOfTheSameURLConfirmsNoCut(t *testing.T) {
+	server := &contextServer{policy: cutPolicies["Clamps"], contextTokens: 1 << 20, replyTokens: 200}
+	caller, phrases := newTestCaller(t, server.start(t), nil), testPhrases[0][:1]
+	requireWholeReply(t, newTextAttempt(phrases, 200), caller)
+	shortTokens := server.originalTokens * 19 / 20
+	server.onRequest = func(isPadded bool) {
+		if server.contextTokens = shortTokens; isPadded {
+			server.contextTokens = 1 << 20
+		}
+	}
+	_, failure := runStep(t, newTextAttempt(phrases, 200), caller)
+	require.NotNil(t, failure, "the reply was accepted")
+	require.Contains(t, failure.Message, "truncated the prompt")
+}
+
+func TestCompletion_AnotherModelsProbeProvesNothing(t *testing.T) {
+	for _, test := range []struct{ phraseCount, replyTokens int }{{200, 10}, {180, 250}} {
+		server := &contextServer{policy: cutPolicies["Clamps"], replyTokens: test.replyTokens}
+		server.onRequest = func(isPadded bool) {
+			if server.model, server.contextTokens = "primary", 1950; isPadded {
+				server.model, server.contextTokens = "fallback", 1<<20
+			}
+		}
+		attempt := newTextAttempt(testPhrases[0][:1], test.phraseCount)
+		_, failure := runStep(t, attempt, newTestCaller(t, server.start(t), nil))
+		require.NotNil(t, failure, "%+v", test)
+		require.Contains(t, failure.Message, `another model, "fallback"`)
+	}
+}
+
+func TestCompletion_MeasuresEachServedModel(t *testing.T) {
+	server := &contextServer{policy: cutPolicies["Clamps"], model: "primary", contextTokens: 1 << 20, replyTokens: 100}
+	caller, attempt := newTestCaller(t, server.start(t), nil), newTextAttempt(testPhrases[0], 150)
+	requireWholeReply(t, attempt, caller)
+	server.model, server.contextTokens = "fallback", server.originalTokens+50 // Only the reply does not fit.
+	requireTruncationError(t, attempt, caller)
+
+	server.model, server.contextTokens = "primary", 1<<20
+	requireWholeReply(t, attempt, caller)
+	server.callCount = 0
+	requireWholeReply(t, attempt, caller)
+	require.Equal(t, 1, server.callCount)
+}
+
+func TestCompletion_AcceptsModelsThatAlternateBehindOneURL(t *testing.T) {
+	for _, period := range []int{2, 3, 20} {
+		server := &contextServer{policy: cutPolicies["RefusesPrompt"], contextTokens: 1 << 20, replyTokens: 100}
+		server.onRequest = func(bool) {
+			if server.model = "primary"; server.callCount%period == period-1 {
+				server.model = "fallback"
+			}
+		}
+		caller := newTestCaller(t, server.start(t), nil)
+		const stepCount = 100
+		for step := range stepCount {
+			requireWholeReply(t, newTextAttempt(testPhrases[0], 100+step/4), caller)
+		}
+		require.LessOrEqual(t, server.callCount, stepCount+20, "period %d", period)
+	}
+}
