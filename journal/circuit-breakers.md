@@ -53,6 +53,8 @@ that lockstep never makes. The ledger keeps references instead, at 4 numbers for
   of 2,720 calls of 3,840, and has 3,180 without them. Two of those 16 cases stay at 1,050, for an unknown reason.
 - A step whose newest witness had run on a lost worker never asked for another, and stalled its run. A simulation seed found it.
 - Each failed replay delayed the next by 2.5 s. With 12% of calls failing at random, one simulation seed of 300 missed its deadline. The delay now grows from 0.1 s.
+- With a model template, calls of one model were witnesses for another, and its outage of 40 s skipped 30 healthy steps. Reports now have a digest of
+  the name. If the replays request another model, the failing agent's first step is replayed. If that does too, or the run has births, the step counts as an outage.
 - Cached replays lowered the mean latency that they were compared with. They no longer count, and the ledger has the expected latency.
 - The end of an outage reset all own failures. With half of the agents failing, false outages recurred, and the run made 65,680 calls
   in 10 minutes without a pause. An outage can cause only one own failure, so it now takes back one.

@@ -648,7 +648,9 @@ type CallReport struct {
 	// With OUTCOME_INVALID: the response shows that the endpoint cannot serve the run, whatever the step.
 	IsEndpointFault bool `protobuf:"varint,40,opt,name=is_endpoint_fault,json=isEndpointFault,proto3" json:"is_endpoint_fault,omitempty"`
 	// With OUTCOME_FATAL: the worker lacks a setting that every call of the run needs, such as its credentials.
-	LacksSetting  bool `protobuf:"varint,41,opt,name=lacks_setting,json=lacksSetting,proto3" json:"lacks_setting,omitempty"`
+	LacksSetting bool `protobuf:"varint,41,opt,name=lacks_setting,json=lacksSetting,proto3" json:"lacks_setting,omitempty"`
+	// Identifies the rendered model.openai.model. It is 0 with another kind, or if the request was not built.
+	ModelDigest   uint64 `protobuf:"fixed64,42,opt,name=model_digest,json=modelDigest,proto3" json:"model_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +795,13 @@ func (x *CallReport) GetLacksSetting() bool {
 		return x.LacksSetting
 	}
 	return false
+}
+
+func (x *CallReport) GetModelDigest() uint64 {
+	if x != nil {
+		return x.ModelDigest
+	}
+	return 0
 }
 
 // The worker processes the fields of a message in the order of their numbers.
@@ -1177,7 +1186,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x1b\n" +
 	"\turl_index\x18\b \x01(\x05R\burlIndex\x12#\n" +
-	"\rmodel_address\x182 \x01(\tR\fmodelAddress\"\xd3\x05\n" +
+	"\rmodel_address\x182 \x01(\tR\fmodelAddress\"\xf6\x05\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -1199,7 +1208,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x16may_be_quota_exhausted\x18\x12 \x01(\bR\x13mayBeQuotaExhausted\x12.\n" +
 	"\x13is_truncation_probe\x18\x13 \x01(\bR\x11isTruncationProbe\x12*\n" +
 	"\x11is_endpoint_fault\x18( \x01(\bR\x0fisEndpointFault\x12#\n" +
-	"\rlacks_setting\x18) \x01(\bR\flacksSetting\x1a8\n" +
+	"\rlacks_setting\x18) \x01(\bR\flacksSetting\x12!\n" +
+	"\fmodel_digest\x18* \x01(\x06R\vmodelDigest\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -164,6 +164,9 @@ func (task *task) runCall() {
 		report.Outcome = pb.Outcome_OUTCOME_CANCELED
 	}
 	report.LatencyMicroseconds = result.Latency.Microseconds()
+	if result.RequestedModel != "" {
+		report.ModelDigest = world.ComputeDigest([]byte(result.RequestedModel))
+	}
 	if err == nil {
 		encoded, report.HasContent = task.encodeRecord(request, &result)
 		responder = task.buildResponder(&result)

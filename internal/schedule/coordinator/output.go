@@ -86,7 +86,7 @@ const (
 	LookUp
 	// UpdateRegion passes Update to Node, once and within RegionTimeout, and validates the report's neighbor lists.
 	UpdateRegion
-	// ReadInput returns the input of a saved call of Entry, preferably not of Agent, or nil.
+	// ReadInput answers Input with a saved call of Entry, or nil.
 	ReadInput
 )
 
@@ -103,7 +103,7 @@ type Operation struct {
 	IDs         []string
 	Batch       *LookupBatch
 	Entry       *pb.Run
-	Agent       world.AgentIndex
+	Input       dispatch.InputRead
 	Node        uint64
 	Update      *pb.RegionUpdate
 	PauseStep   world.Step // of pb.Run

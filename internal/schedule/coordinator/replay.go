@@ -56,7 +56,7 @@ func (core *Core) readKeptInputs(reads []dispatch.InputRead) {
 	for _, read := range reads {
 		if run, entry := core.runs[read.Run], core.catalog.Get(read.Run); run != nil && !entry.GetSpec().HasBirths() {
 			core.startOperation(&operation{
-				load: run.load, Operation: Operation{Kind: ReadInput, Run: run.uid, Entry: entry, Agent: read.Agent},
+				load: run.load, Operation: Operation{Kind: ReadInput, Run: run.uid, Entry: entry, Input: read},
 				onEnd: func(ended OperationEnded) { run.schedule.SetKeptInput(ended.Input) },
 			})
 		}

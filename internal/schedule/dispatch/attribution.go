@@ -55,12 +55,12 @@ func (run *Run) updateBreakers(now time.Duration, call *call, route routing.Rout
 	}
 	outcome := report.GetOutcome()
 	if call.kind == kindReplay {
-		outcome = run.finishReplay(now, call, outcome)
+		outcome = run.finishReplay(now, call, report)
 	}
 	switch {
 	case outcome == pb.Outcome_OUTCOME_SUCCEEDED:
 		run.endOutageIf(route.ObserveSuccess(ended), route)
-		run.observeSuccess(now, call, route)
+		run.observeSuccess(now, call, route, report.GetModelDigest())
 		if route.ObserveLatency(ended.Worker, report.GetModelLatency()) {
 			run.dispatcher.scheduleWorkerProbe(now, ended.Worker)
 		}
@@ -110,7 +110,7 @@ func (run *Run) updateBreakers(now time.Duration, call *call, route routing.Rout
 // of only a few steps between two successes, since retries go first and could otherwise hide an outage.
 func (run *Run) isCausedByStep(retry *retryState, failed *call) bool {
 	table := &run.retries
-	if retry == nil || table.latestWitnesses[failed.endpoint].id <= retry.firstFailureID {
+	if retry == nil || table.latestWitnesses[getEndpointKey(failed.endpoint, 0)].id <= retry.firstFailureID {
 		return false
 	}
 	if retry.isExpectedToFail(failed) {
@@ -138,9 +138,11 @@ func (run *Run) isCausedByRun(failed *call, route routing.Route, outcome pb.Outc
 		})
 }
 
-func (run *Run) observeSuccess(now time.Duration, call *call, route routing.Route) {
+func (run *Run) observeSuccess(now time.Duration, call *call, route routing.Route, modelDigest uint64) {
 	call.worker.lastSuccess = pathOutcome{call.endpoint, call.startTime, now}
-	run.addWitness(call)
+	if run.addWitness(call, 0); modelDigest != 0 {
+		run.addWitness(call, modelDigest)
+	}
 	run.retries.explainedCount = 0
 	run.servedURLs[route.URLHash] = true
 	if call.kind != kindReplay {

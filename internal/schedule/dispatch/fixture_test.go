@@ -151,6 +151,7 @@ func (fixture *fixture) takeStarts(duration time.Duration) (starts []Start) {
 		fixture.Confirms = append(fixture.Confirms, decisions.Confirms...)
 		fixture.Cancels = append(fixture.Cancels, decisions.Cancels...)
 		fixture.Pauses = append(fixture.Pauses, decisions.Pauses...)
+		fixture.InputReads = append(fixture.InputReads, decisions.InputReads...)
 		fixture.LedgerSaves = append(fixture.LedgerSaves, decisions.LedgerSaves...)
 		requeueLostCalls(fixture.Dispatcher, decisions)
 		if len(decisions.LostCalls) > 0 {

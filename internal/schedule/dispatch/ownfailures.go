@@ -52,8 +52,20 @@ func (own *ownFailures) subtract(count int) {
 
 // witnessTable has the newest successful call of each path and endpoint. It is empty while no step has failed.
 type witnessTable struct {
-	witnessIDs      map[pathKey]CallID
-	latestWitnesses map[*routing.Endpoint]witness
+	witnessIDs      map[witnessKey]CallID
+	latestWitnesses map[witnessKey]witness // without a workerID
+	// failedModels has the retryState.modelDigest of each failed step.
+	failedModels map[uint64]bool
+}
+
+// witnessKey has a pb.CallReport.ModelDigest, since one model behind a URL can fail alone. 0 stands for any model.
+type witnessKey struct {
+	pathKey
+	modelDigest uint64
+}
+
+func getEndpointKey(endpoint *routing.Endpoint, modelDigest uint64) witnessKey {
+	return witnessKey{pathKey{endpoint: endpoint}, modelDigest}
 }
 
 type witness struct {
@@ -61,23 +73,27 @@ type witness struct {
 	workerID WorkerID
 }
 
-func (run *Run) addWitness(call *call) {
-	if table, key := &run.retries, call.getPathKey(); len(table.states) > 0 && !call.isAdopted {
-		table.witnessIDs[key] = max(table.witnessIDs[key], call.id)
-		if call.id > table.latestWitnesses[call.endpoint].id {
-			table.latestWitnesses[call.endpoint] = witness{call.id, key.workerID}
-		}
+func (run *Run) addWitness(call *call, modelDigest uint64) {
+	table, path := &run.retries, call.getPathKey()
+	if len(table.states) == 0 || call.isAdopted || modelDigest != 0 && !table.failedModels[modelDigest] {
+		return
+	}
+	key, endpointKey := witnessKey{path, modelDigest}, getEndpointKey(call.endpoint, modelDigest)
+	table.witnessIDs[key] = max(table.witnessIDs[key], call.id)
+	if call.id > table.latestWitnesses[endpointKey].id {
+		table.latestWitnesses[endpointKey] = witness{call.id, path.workerID}
 	}
 }
 
 // hasWitness reports whether a failure of a call that now starts on the path would be its step's own.
 func (run *Run) hasWitness(retry *retryState, path pathKey) bool {
-	return path.endpoint == retry.own.endpoint && run.retries.witnessIDs[path] > retry.own.minWitnessID
+	return path.endpoint == retry.own.endpoint &&
+		run.retries.witnessIDs[witnessKey{path, retry.modelDigest}] > retry.own.minWitnessID
 }
 
 // findWitnessPlacement returns the path of the step's newest witness. Its Worker is nil if that cannot be used.
 func (run *Run) findWitnessPlacement(retry *retryState) (found routing.Placement, ok bool) {
-	latest := run.retries.latestWitnesses[retry.own.endpoint]
+	latest := run.retries.latestWitnesses[getEndpointKey(retry.own.endpoint, retry.modelDigest)]
 	found.Route, ok = run.routes.FindRoute(retry.own.endpoint)
 	ok = ok && latest.id > retry.own.minWitnessID && retry.FailureCount >= routing.FailureThreshold
 	if worker := run.dispatcher.workers[latest.workerID]; ok && worker != nil && found.CanUseWorker(&worker.Worker) {

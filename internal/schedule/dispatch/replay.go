@@ -36,8 +36,10 @@ type stepReplay struct {
 	// call is the latest replay, or nil. No other starts before it has ended, or before nextTime.
 	call     *call
 	nextTime time.Duration
-	// These grow while the replays fail, and while a cache answers them.
-	failureDelay, cachedDelay time.Duration
+	// agent is that of the step that asked for the latest replay.
+	agent world.AgentIndex
+	// These grow while the replays fail, while a cache answers them, and while they request another model.
+	failureDelay, cachedDelay, otherModelDelay time.Duration
 }
 
 func getKeptStep(input *pb.KeptInput) world.AgentStep {
@@ -120,28 +122,51 @@ func (run *Run) discardLostInputs() {
 	})
 }
 
-// InputRead asks for the input of any saved call, preferably not of Agent. The ledger of an earlier release has none.
+// InputRead asks for the input of a saved call: of Agent if PrefersAgent, and otherwise preferably of another agent.
+// The ledger of an earlier release has none, and the kept ones may request another model than the failing step.
 type InputRead struct {
-	Run   world.RunUID
-	Agent world.AgentIndex
+	Run          world.RunUID
+	Agent        world.AgentIndex
+	PrefersAgent bool
 }
 
-// SetKeptInput ignores nil.
+// SetKeptInput makes input that of the next replay, unless it is nil.
 func (run *Run) SetKeptInput(input *pb.KeptInput) {
-	if input != nil && len(run.replay.inputs) == 0 {
+	if replay := &run.replay; input != nil && len(replay.inputs) == 0 {
 		run.addInput(input, time.Duration(input.GetLatencyMicroseconds())*time.Microsecond)
+	} else if input != nil {
+		replay.inputs, replay.candidates = []*pb.KeptInput{input, replay.inputs[0]}, nil
+	}
+}
+
+// checkReplayModel replaces the input of a successful replay that can be the witness of no failing step.
+func (run *Run) checkReplayModel(now time.Duration, modelDigest uint64) {
+	replay, pending := &run.replay, &run.dispatcher.pending
+	for retry := range run.retries.states {
+		if retry.modelDigest == 0 || retry.modelDigest == modelDigest {
+			replay.otherModelDelay = 0
+			return
+		}
+	}
+	replay.otherModelDelay = min(2*replay.otherModelDelay+witnessCheckInterval, maxRateLimitDuration)
+	replay.nextTime = now + replay.otherModelDelay
+	slices.Reverse(replay.inputs)
+	if !slices.ContainsFunc(replay.inputs, func(input *pb.KeptInput) bool {
+		return getKeptStep(input).Agent == replay.agent
+	}) {
+		pending.InputReads = append(pending.InputReads, InputRead{run.uid, replay.agent, true})
 	}
 }
 
 // requestReplay does nothing while no replay is possible.
 func (run *Run) requestReplay(now time.Duration, retry *retryState) {
 	if pending := &run.dispatcher.pending; len(run.replay.inputs) == 0 && now >= run.replay.nextTime {
-		pending.InputReads = append(pending.InputReads, InputRead{run.uid, retry.step.Agent})
+		pending.InputReads = append(pending.InputReads, InputRead{run.uid, retry.step.Agent, false})
 		run.replay.nextTime = now + maxRateLimitDuration
 	}
 	if replay := &run.replay; len(replay.inputs) > 0 && now >= replay.nextTime &&
 		(replay.call == nil || replay.call.state == callEnded) {
-		replay.endpoint, replay.acceptsCache = retry.own.endpoint, retry.hasReply
+		replay.endpoint, replay.acceptsCache, replay.agent = retry.own.endpoint, retry.hasReply, retry.step.Agent
 	}
 }
 
@@ -164,8 +189,8 @@ func (run *Run) startReplay(now time.Duration) {
 }
 
 // finishReplay returns the outcome that the breakers should see.
-func (run *Run) finishReplay(now time.Duration, ended *call, outcome pb.Outcome) pb.Outcome {
-	replay := &run.replay
+func (run *Run) finishReplay(now time.Duration, ended *call, report *pb.CallReport) pb.Outcome {
+	replay, outcome := &run.replay, report.GetOutcome()
 	if outcome != pb.Outcome_OUTCOME_SUCCEEDED {
 		replay.failureDelay = min(4*replay.failureDelay+2*initialBackoff, maxBackoff/2)
 		replay.nextTime = now + replay.failureDelay
@@ -181,5 +206,8 @@ func (run *Run) finishReplay(now time.Duration, ended *call, outcome pb.Outcome)
 		return pb.Outcome_OUTCOME_CANCELED
 	}
 	replay.cachedDelay = 0
+	if len(run.retries.states) > 0 {
+		run.checkReplayModel(now, report.GetModelDigest())
+	}
 	return outcome
 }

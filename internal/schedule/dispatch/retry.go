@@ -29,6 +29,8 @@ type retryState struct {
 	billed, rejected routing.Breaker
 	timeoutCount     int
 	own              ownFailures
+	// modelDigest is that of the latest report that had one.
+	modelDigest uint64
 	// Until witnessDeadline, the step starts only on a path where it has a witness.
 	witnessDeadline time.Duration
 	triedURLIndexes []int32
@@ -68,7 +70,7 @@ type retryTable struct {
 func newRetryTable() retryTable {
 	return retryTable{
 		states: map[*retryState]struct{}{}, delayedAgents: map[world.AgentIndex]bool{},
-		witnessTable: witnessTable{map[pathKey]CallID{}, map[*routing.Endpoint]witness{}},
+		witnessTable: witnessTable{map[witnessKey]CallID{}, map[witnessKey]witness{}, map[uint64]bool{}},
 		quotaDelay:   quotaDelay{endTimes: map[int32]time.Duration{}},
 	}
 }
@@ -80,6 +82,7 @@ func (table *retryTable) remove(agent world.AgentIndex, retry *retryState) {
 	if len(table.states) == 0 {
 		clear(table.witnessIDs)
 		clear(table.latestWitnesses)
+		clear(table.failedModels)
 	}
 }
 
@@ -100,7 +103,7 @@ func (run *Run) resetFailures() {
 			*retry = retryState{
 				step: retry.step, firstFailureID: retry.firstFailureID, delayNumber: retry.delayNumber,
 				keyVariant: retry.keyVariant, previousError: retry.previousError,
-				repeatedChainLength: retry.repeatedChainLength, own: retry.own,
+				repeatedChainLength: retry.repeatedChainLength, own: retry.own, modelDigest: retry.modelDigest,
 			}
 			retry.own.subtract(minOwnFailureCount)
 		}
@@ -150,6 +153,9 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 		retry.retryTimes = map[*routing.Endpoint]time.Duration{}
 	}
 	retry.AddFailure(now)
+	if digest := report.GetModelDigest(); digest != 0 && digest != retry.modelDigest {
+		retry.modelDigest, retry.own, run.retries.failedModels[digest] = digest, ownFailures{}, true
+	}
 	retry.witnessDeadline = 0
 	retryAfter := report.GetRetryAfter().AsDuration()
 	retry.failureTimes[failed.endpoint], retry.retryTimes[failed.endpoint] = now, now+retryAfter

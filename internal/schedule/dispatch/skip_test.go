@@ -170,3 +170,46 @@ func TestTheShareOfFailuresSetsTheAttemptsBeforeASkip(t *testing.T) {
 		require.True(t, bounds[0] <= attemptCount && attemptCount <= bounds[1], "%d at %v", attemptCount, share)
 	}
 }
+
+func TestAWitnessMustRequestTheModelOfItsStep(t *testing.T) {
+	for _, shape := range townShapes {
+		if shape.agentCount < 20 {
+			continue
+		}
+		service := newServiceWithoutRuns(t, 4, 8)
+		run := service.addColdRun(shape.agentCount, shape.spacing, buildSkippingModel(100, "a"))
+		run.SetLastStep(8)
+		const rareAgent, faultyStep = 10, 6
+		isRare := func(start Start) bool { return start.Agent >= rareAgent && start.Agent < rareAgent+3 }
+		hasOutageBegun, hasOutageEnded := false, false
+		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+			latency, report := respondInASecond(start)
+			hasOutageBegun = hasOutageBegun || isRare(start) && start.Step == 3
+			if isRare(start) && hasOutageBegun && !hasOutageEnded ||
+				start.Agent == rareAgent && start.Step == faultyStep {
+				latency, report = outagesByName["502"](start)
+			}
+			if report.ModelDigest = 1; isRare(start) {
+				report.ModelDigest = 2
+			}
+			return latency, report
+		}
+		serveCalls := func() {
+			for range 600 {
+				service.serveCalls(time.Second)
+				for _, read := range service.InputReads {
+					require.True(t, read.PrefersAgent)
+					run.SetKeptInput(&pb.KeptInput{Agent: int32(read.Agent), Step: 1})
+				}
+				service.InputReads = nil
+			}
+		}
+		serveCalls()
+		require.Empty(t, service.skipped, shape)
+		hasOutageEnded = true
+		serveCalls()
+		require.Equal(t, []world.AgentStep{{Agent: rareAgent, Step: faultyStep}}, service.skipped, shape)
+		require.Zero(t, run.getRemainingStepCount(), shape)
+		require.Empty(t, service.Pauses, shape)
+	}
+}

@@ -115,7 +115,8 @@ func (driver *driver) performOperation(
 	case coordinator.LookUp:
 		result.Lookups, result.Err = reuse.LookUp(ctx, driver.cluster, request.Batch)
 	case coordinator.ReadInput:
-		result.Input, result.Err = driver.cluster.ReadKeptInput(ctx, request.Entry, request.Agent)
+		read := request.Input
+		result.Input, result.Err = driver.cluster.ReadKeptInput(ctx, request.Entry, read.Agent, read.PrefersAgent)
 	case coordinator.UpdateRegion:
 		result.Report, result.Err = driver.updateRegion(ctx, request)
 	case coordinator.Load:

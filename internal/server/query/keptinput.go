@@ -15,9 +15,9 @@ import (
 var errCallFound = errors.New("the scan has found a call")
 
 // ReadKeptInput rebuilds the input of a saved call at the first step of a run without births. It returns nil if there
-// is none, and chooses one of avoidedAgent only if there is no other.
+// is none. If it can, it chooses that of agent if prefersAgent, and otherwise that of another agent.
 func (cluster *Cluster) ReadKeptInput(
-	ctx context.Context, run *pb.Run, avoidedAgent world.AgentIndex,
+	ctx context.Context, run *pb.Run, agent world.AgentIndex, prefersAgent bool,
 ) (input *pb.KeptInput, err error) {
 	stateStep, rules := world.Step(run.GetSpec().GetFirstStep()), run.GetSpec().GetRules()
 	err = cluster.ScanStoredRecords(ctx, run, stateStep+1, stateStep+1, func(record *world.Record, _ []byte) error {
@@ -27,7 +27,7 @@ func (cluster *Cluster) ReadKeptInput(
 		input = &pb.KeptInput{
 			Agent: int32(record.Agent), Step: int32(record.Step), LatencyMicroseconds: record.Latency.Microseconds(),
 		}
-		if record.Agent == avoidedAgent {
+		if (record.Agent == agent) != prefersAgent {
 			return nil
 		}
 		return errCallFound

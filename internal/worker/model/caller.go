@@ -180,7 +180,7 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 			messageSecrets = target.keys
 		}
 		failure.sanitize(messageSecrets, target.secrets)
-		return Result{}, failure
+		return Result{RequestedModel: result.RequestedModel}, failure
 	}
 	result.InputDigest, result.Latency = digest, time.Since(startTime)-attempt.localTime
 	return result, nil

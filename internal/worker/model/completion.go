@@ -28,7 +28,10 @@ func getCompletionURL(base *url.URL) *url.URL {
 }
 
 // callCompletions computes the step with a chat completion.
-func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, attempt *Attempt) (Result, *Error) {
+// After a failure, the result may still have RequestedModel.
+func (caller *Caller) callCompletions(
+	ctx context.Context, target *endpoint, attempt *Attempt,
+) (result Result, _ *Error) {
 	var (
 		pending *openai.PendingStep
 		err     error
@@ -42,6 +45,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	contexts := target.getContexts(attempt.ModelAddress)
 	if pending != nil {
 		defer pending.EndProbe()
+		defer func() { result.RequestedModel = pending.RequestedModel }()
 		attempt.waitForProbes(ctx, func(mayWait bool) <-chan struct{} {
 			return pending.PlanProbe(contexts, mayWait)
 		})
@@ -66,7 +70,6 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		return Result{}, failure
 	}
 	attempt.waitForProbes(ctx, func(bool) <-chan struct{} { return pending.FindDecidingProbe(received.body) })
-	var result Result
 	var usage []world.Usage
 	var response []byte
 	attempt.runOnProcessor(func() {
@@ -88,7 +91,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		}
 		return Result{}, failure
 	}
-	result.Usage, result.RequestedModel, result.ServedModel = usage, pending.RequestedModel, pending.ServedModel
+	result.Usage, result.ServedModel = usage, pending.ServedModel
 	result.ServiceVersion = target.readServiceVersion(received.header)
 	return result, nil
 }

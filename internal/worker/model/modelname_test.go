@@ -30,3 +30,10 @@ func TestCompletion_OutputOmitsAModelThatTheResponseDoesNotName(t *testing.T) {
 		require.NotContains(t, string(result.Output), "model")
 	}
 }
+
+func TestCompletion_NamesTheRequestedModelAfterAFailure(t *testing.T) {
+	spec, _ := startCompletionService(t, "no action")
+	result, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+	require.Error(t, err)
+	require.Equal(t, spec.Model.Openai.Model, result.RequestedModel)
+}
