@@ -68,3 +68,19 @@ func TestARejectedLastStepPausesTheRunBehindACachingGateway(t *testing.T) {
 	service.serveCalls(time.Hour)
 	require.Len(knownbug.ExpectFailure(t), service.Pauses, 1)
 }
+
+// No InputRead is answered, as in a run with births.
+func TestAStepIsSkippedAlthoughEveryReplayRequestsAnotherModel(t *testing.T) {
+	service := newServiceWithoutRuns(t, 4, 8)
+	service.addColdRun(20, 1, buildSkippingModel(1, "a"))
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		latency, report := respondInASecond(start)
+		if report.ModelDigest = 1; isFaultyStep(start) {
+			latency, report = outagesByName["502"](start)
+			report.ModelDigest = 2
+		}
+		return latency, report
+	}
+	service.serveCalls(20 * time.Minute)
+	require.Len(knownbug.ExpectFailure(t), service.skipped, 1)
+}

@@ -34,7 +34,9 @@ type stepReplay struct {
 	endpoint     *routing.Endpoint
 	acceptsCache bool
 	// call is the latest replay, or nil. No other starts before it has ended, or before nextTime.
-	call     *call
+	call *call
+	// input is that of call. A reload may remove it from inputs.
+	input    *pb.KeptInput
 	nextTime time.Duration
 	// agent is that of the step that asked for the latest replay.
 	agent world.AgentIndex
@@ -176,7 +178,7 @@ func (run *Run) startReplay(now time.Duration) {
 		return
 	}
 	route, ok := run.routes.FindRoute(run.replay.endpoint)
-	if !ok || len(run.retries.states) == 0 {
+	if !ok || len(run.retries.states) == 0 || len(run.replay.inputs) == 0 {
 		run.replay.endpoint = nil
 	} else if run.hasCapacity() && now >= run.limiter.GetNextStartTime() && route.CanStartCall(now, false) {
 		target := routing.Placement{Route: route, Worker: route.TakeWorker(false)}
@@ -184,7 +186,7 @@ func (run *Run) startReplay(now time.Duration) {
 		start.KeptInput = run.replay.inputs[0]
 		// A gateway could answer the step's own idempotency key from its cache.
 		start.IsReplay, start.Predicted, start.KeyVariant = true, true, uint64(started.id)
-		run.replay.endpoint, run.replay.call = nil, started
+		run.replay.endpoint, run.replay.call, run.replay.input = nil, started, start.KeptInput
 	}
 }
 
@@ -199,7 +201,7 @@ func (run *Run) finishReplay(now time.Duration, ended *call, report *pb.CallRepo
 	}
 	replay.failureDelay = 0
 	run.dispatcher.pending.Cancels = append(run.dispatcher.pending.Cancels, ended.getAssignment())
-	latency := run.getExpectedLatency(replay.inputs[0])
+	latency := run.getExpectedLatency(replay.input)
 	if !replay.acceptsCache && latency > max(minCachedLatency, minCacheSpeedup*(now-ended.startTime)) {
 		replay.cachedDelay = min(2*replay.cachedDelay+initialBackoff, maxRateLimitDuration)
 		replay.nextTime = now + replay.cachedDelay
