@@ -29,7 +29,8 @@ func (task *task) decideNames(ids []string) {
 	worker, cache := task.session.worker, &task.settings.idCache
 	for isUndecided := true; isUndecided && contexts.Sleep(worker.ctx, undecidedNameInterval); {
 		isInvalid := false
-		if batch, first, end := cache.findOrEnqueue(ids, map[string]world.AgentIndex{}); batch == nil {
+		batch, first, end := cache.findOrEnqueue(task.getIDGeneration(), ids, map[string]world.AgentIndex{})
+		if batch == nil {
 			ids = nil
 		} else {
 			batch.once.Do(func() { task.resolveBatch(batch) })

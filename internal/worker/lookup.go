@@ -104,8 +104,21 @@ type idCache struct {
 
 	// mutex guards the fields below, which may be nil.
 	mutex     sync.Mutex
-	agents    *simplelru.LRU[string, world.AgentIndex]
+	agents    *simplelru.LRU[idKey, world.AgentIndex]
 	nextBatch *idBatch
+}
+
+// idKey has a generation only in a run with births, where a rewind can discard an id.
+type idKey struct {
+	generation uint64
+	id         string
+}
+
+func (task *task) getIDGeneration() uint64 {
+	if task.settings.GetSpec().HasBirths() {
+		return task.Generation
+	}
+	return 0
 }
 
 // idBatch is one request, which the first caller of once starts. done is closed once agents and err are set.
@@ -124,7 +137,7 @@ func (task *task) FindAgents(ids []string) (map[string]world.AgentIndex, error) 
 		return nil, nil
 	}
 	cache, found := &task.settings.idCache, make(map[string]world.AgentIndex, len(ids))
-	batch, first, end := cache.findOrEnqueue(ids, found)
+	batch, first, end := cache.findOrEnqueue(task.getIDGeneration(), ids, found)
 	if batch == nil {
 		return found, nil
 	}
@@ -136,7 +149,7 @@ func (task *task) FindAgents(ids []string) (map[string]world.AgentIndex, error) 
 	for index := first; index < end; index++ {
 		if agent := world.AgentIndex(batch.agents[index]); agent >= 0 {
 			found[batch.ids[index]] = agent
-			cache.agents.Add(batch.ids[index], agent)
+			cache.agents.Add(idKey{task.getIDGeneration(), batch.ids[index]}, agent)
 		} else if world.Step(agent) == model.UndecidedStep {
 			found[batch.ids[index]] = agent
 		}
@@ -168,15 +181,17 @@ func (task *task) waitForBatch(batch *idBatch) error {
 }
 
 // findOrEnqueue adds the cached ids to found, and the others, if any, to batch.ids[first:end].
-func (cache *idCache) findOrEnqueue(ids []string, found map[string]world.AgentIndex) (batch *idBatch, first, end int) {
+func (cache *idCache) findOrEnqueue(
+	generation uint64, ids []string, found map[string]world.AgentIndex,
+) (batch *idBatch, first, end int) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if cache.agents == nil {
-		cache.agents, _ = simplelru.NewLRU[string, world.AgentIndex](maxCachedIDCount, nil) // The size is positive.
+		cache.agents, _ = simplelru.NewLRU[idKey, world.AgentIndex](maxCachedIDCount, nil) // The size is positive.
 	}
 	var missedIDs []string
 	for _, id := range ids {
-		if agent, isCached := cache.agents.Get(id); isCached {
+		if agent, isCached := cache.agents.Get(idKey{generation, id}); isCached {
 			found[id] = agent
 		} else {
 			missedIDs = append(missedIDs, id)
