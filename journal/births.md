@@ -96,6 +96,6 @@ CPU time, which is that of all of outstep's processes, says anything. 100,000 li
 | Balance | A town that descends from few agents uses few shards. A restore could spread the children that are born below the load's first step. |
 | Index limit | The run pauses once a shard has 10^7 / shard count indexes. No test reaches that. |
 | Cost of history | A fork lists its origin's ids, and `verify` its names, by reading from the first step. A replica loads 8 bytes for each life. |
-| Rollback of a named birth | A load detects it only within its window of steps. `verify` always does. |
+| Rollback of a named birth | A load finds a saved name without a birth. But a worker's unsaved result keeps its verdict through a rollback, since a recheck compares only the request. `verify` finds that. The recheck must look the names up again. |
 | Messages to a child whose feed lags | No simulated seed names a child that its request does not show, and a planted bug there survived. Only the hive model of the end-to-end tests does. |
 | Ties | Many agents at one point cost a linear search under `max_neighbors`, because the tree is ordered by index. |
