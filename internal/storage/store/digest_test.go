@@ -286,6 +286,21 @@ func TestRead_CausesTheRepairOfAStepThatIsLostTogetherWithItsDigest(t *testing.T
 	requireRepair(t, store, peer)
 }
 
+func TestReadMessages_OmitsNoMessageThatIsLostTogetherWithItsDigest(t *testing.T) {
+	store := openWithEveryPrefix(t)
+	request := &pb.ReadMessagesRequest{
+		Run: &pb.ShardRun{RunUid: uint64(testUID)}, Cursors: []*pb.MailboxKey{{}, {Recipient: 1}}, LastStep: 4,
+	}
+	expected, err := store.ReadMessages(request)
+	require.NoError(t, err)
+	keys := makeBucketRange(getBucketName(makeMailboxStart(prefixMessage, testUID, 0, 2)))
+	require.NoError(t, errors.Join(store.database.DeleteRange(keys.Start, keys.End, pebble.NoSync),
+		store.database.Delete(makeDigestKey(keys.Start), pebble.NoSync)))
+	actual, err := store.ReadMessages(request)
+	require.ErrorIs(t, verifyContent(store), datadir.ErrCorrupt)
+	require.True(knownbug.ExpectFailure(t), err != nil || len(actual.GetMessages()) == len(expected.GetMessages()))
+}
+
 func TestRepair_CorrectsTheTotalAfterARewindOfALostDigest(t *testing.T) {
 	store, peer := openWithEveryPrefix(t), openWithEveryPrefix(t)
 	require.NoError(t, store.database.Delete(bucketID{testUID, 4, summaryBucket}.appendDigestKey(nil), pebble.NoSync))
