@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"outstep/internal/cli/localcluster"
@@ -50,8 +51,11 @@ func TestOlderDataIsHealthyOnlyOnceAllReplicasAgreeOnIt(t *testing.T) {
 	const conflict = "the replicas of shard 0 differ, and none is rebuilt: the groups of servers [[1 3] [2]]"
 	cluster := startCluster(t, localcluster.Config{Directory: directory})
 	require.Contains(t, cluster.startCommand(t, "cluster", "scrub", "--fast").requireExit(1), conflict)
-	_, health := cluster.fetchPath(t, "/v1/cluster/health")
-	require.Contains(t, health, "shards [0]: server 2 has data of an earlier release")
+	waitUntil(t, "only shard 0 is unverified", func() bool { // The reports of the other shard may lag the scrub.
+		_, health := cluster.fetchPath(t, "/v1/cluster/health")
+		require.NotContains(t, health, `"status":"healthy"`)
+		return strings.Contains(health, "shards [0]: server 2 has data of an earlier release")
+	})
 
 	cluster.Servers[1].Kill()
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "server-2/shard-0")))
