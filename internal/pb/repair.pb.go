@@ -29,6 +29,8 @@ type PageRequest struct {
 	End   []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// The run to which the keys belong, if any.
 	RunUid uint64 `protobuf:"fixed64,4,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	// The replica does not try to catch up first.
+	AllowsStale bool `protobuf:"varint,6,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
 	// The replica fails unless each bucket of the page matches its digest.
 	RequiresDigests bool `protobuf:"varint,7,opt,name=requires_digests,json=requiresDigests,proto3" json:"requires_digests,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -91,6 +93,13 @@ func (x *PageRequest) GetRunUid() uint64 {
 		return x.RunUid
 	}
 	return 0
+}
+
+func (x *PageRequest) GetAllowsStale() bool {
+	if x != nil {
+		return x.AllowsStale
+	}
+	return false
 }
 
 func (x *PageRequest) GetRequiresDigests() bool {
@@ -307,13 +316,14 @@ var File_outstep_v1_repair_proto protoreflect.FileDescriptor
 const file_outstep_v1_repair_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/repair.proto\x12\n" +
-	"outstep.v1\x1a\x16outstep/v1/store.proto\"\x9b\x01\n" +
+	"outstep.v1\x1a\x16outstep/v1/store.proto\"\xb8\x01\n" +
 	"\vPageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x17\n" +
-	"\arun_uid\x18\x04 \x01(\x06R\x06runUid\x12)\n" +
-	"\x10requires_digests\x18\a \x01(\bR\x0frequiresDigestsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x9e\x01\n" +
+	"\arun_uid\x18\x04 \x01(\x06R\x06runUid\x12!\n" +
+	"\fallows_stale\x18\x06 \x01(\bR\vallowsStale\x12)\n" +
+	"\x10requires_digests\x18\a \x01(\bR\x0frequiresDigestsJ\x04\b\x05\x10\x06\"\x9e\x01\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x10\n" +

@@ -238,8 +238,10 @@ func (s *service[M]) ReadPage(ctx context.Context, request *pb.PageRequest) (*pb
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, pageBarrierTimeout)
-	defer cancel()
-	_ = group.WaitReadBarrier(ctx)
+	if !request.GetAllowsStale() {
+		ctx, cancel := context.WithTimeout(ctx, pageBarrierTimeout)
+		defer cancel()
+		_ = group.WaitReadBarrier(ctx)
+	}
 	return group.machines.getCurrent().ReadPage(request)
 }

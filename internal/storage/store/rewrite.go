@@ -163,7 +163,7 @@ func (s *salvager) visitReadableKeys(
 	})
 	isReadable := func(index int) bool {
 		request := s.makePageRequest(section)
-		request.Start = []byte(sorted[index])
+		request.Start, request.AllowsStale = []byte(sorted[index]), true
 		for _, read := range s.sources {
 			if keys[sorted[index]] && s.ctx.Err() == nil {
 				err = errors.Join(err, visitPageKeys(read, request, section.run, keys, visit))
