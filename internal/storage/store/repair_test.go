@@ -385,18 +385,21 @@ func TestRepair_IgnoresTheErrorOfAnEarlierReadButNotNewDamage(t *testing.T) {
 	}
 }
 
+// Each run has a blob file of its own. The rewind leaves two thirds of the second as garbage, so it must be rewritten.
 func TestRepair_FollowsDamageThatABlobRewriteFinds(t *testing.T) {
 	for _, isInFooter := range []bool{false, true} {
 		config, peer := openReplicas(t)
-		path, offset := listFiles(t, config, blobSuffix)[0], int64(100)
+		path, offset := slices.Max(listFiles(t, config, blobSuffix)), int64(100)
 		if isInFooter {
 			offset = getSize(config, path) - 20
 		}
 		flipBit(t, config.FS, path, offset)
 		store := openStore(t, config)
-		applyCommands(t, store, makeDrop(2))
-		applyCommands(t, peer, makeDrop(2))
+		rewind := makeRewind(2, 0, &pb.Generation{Id: 1, MinStep: 19})
+		applyCommands(t, store, rewind)
+		applyCommands(t, peer, rewind)
 		require.Eventually(t, func() bool { return store.GetDamage() != nil }, time.Minute, time.Millisecond)
+		require.ErrorContains(t, store.GetDamage(), path)
 		requireRepair(t, store, peer)
 	}
 }
