@@ -16,4 +16,4 @@ so a worker on such a link would never work.
 
 **Tests.** `TestResetIfBacklogged_ClosesOnlyAConnectionWithUndeliveredData`, `TestSession_EndsWithoutWaitingForASlowWorkerToReadItsTasks`.
 
-`TestTasksThatAProxyHasBufferedStartNoCallAfterAPause` is expected to fail.
+`TestTasksThatAProxyHasBufferedStartNoCallAfterAPause` failed until an extension [stopped ending sessions](../reloading-one-run.md).
