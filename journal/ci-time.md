@@ -44,3 +44,14 @@ The sum is about 34,000 CPU-seconds, or 18 minutes of 32 cores. So no order of t
   The harness is 16% of the matrix.
 - **More cases at once.** At one core for each, 100 long cases passed, but stragglers have failed that way ([fault-harness.md](fault-harness.md)).
 - **`GOTMPDIR` for all steps.** It also moves `t.TempDir`, which would have taken the tests off the disk.
+
+## Measured
+
+On 32 otherwise idle cores, everything before the fault matrix ended after 806 s. The race detector's run is its longest step, at 610 s, and nearly all of that is
+`test/simulation` on 12 cores. A package's timeout therefore follows the cores that it gets: 27 minutes, since 10 expired on a loaded machine.
+
+Beside other work, the matrix took 1,258 s, and three cases missed their bounds: `salvage_without_index`, `temporal_blocks` and `idle_brief_outages`. Each passed on an
+idle machine, unchanged. They have the thinnest margins.
+
+A planted bug whose hint is stale starts a search without a timeout. With "no catch-up wait", some seeds repeated a failing load without end, and one search reached 35 GB.
+A seed now fails after 5,000 loads.
