@@ -21,11 +21,36 @@ outage, and a new viewer waits for a poll that began after its request. The firs
 just after an extension.
 
 A rollback of all shards needs no rewind, so `rewind_id` alone let a reconnecting follower join two histories. An event's id must be its step, and cannot carry
-more. A client can therefore ask for a `checkpoint` field, with the feed's complete step and its history id, and send it back. It does not cover the steps of a
-single agent that are above the complete step.
+more. A client can therefore ask for a `checkpoint` field, with the feed's complete step and its history id, and send it back. A single agent's steps above the
+complete one have a history id that changes at every election, so its checkpoint has a digest of the last record instead.
 
-A cancellation does not fence the records that are on their way to a shard. A feed therefore polls once more before it sends `end`. A request
-in the milliseconds after a cancellation can still end one step early.
+## A client that cannot change its URL
+
+An `EventSource` reconnects with its first URL and the last id. Two viewers of different histories then send identical requests, so no rule at the server can be exact.
+
+| Option | Problem |
+| --- | --- |
+| Put the checkpoint into the event's id | The id must be the step. |
+| Refuse every bare step of a run that has had a rollback | It also refuses viewers of the new history, for good. A restore of all disks looks like a power loss, so the servers cannot always know. |
+| Redirect to a URL with a checkpoint, or set a cookie | Either is fixed when the response begins, and misses all later steps. |
+| Send the checkpoint when the server aborts the stream | A rollback kills the server. |
+| After each event, a block with only `id: STEP@CHECKPOINT` (chosen) | Some libraries report such a block as an empty event, so only a request with the two headers of an `EventSource` gets it. |
+
+The standard sets the last id before it drops a block without data, and Chromium does so in `TestAnEventSourceContinuesOnlyInItsOwnHistory`. A client that sends only a step
+remains undecidable, as does an `EventSource` whose connection breaks between an event and the block, which are written together.
+
+## The end of a canceled run
+
+A cancellation does not fence the records that are on their way to a shard. A feed first polled once more before it sent `end`, which failed for a request that began
+just after the cancellation.
+
+| Option | Problem |
+| --- | --- |
+| Fence all shards before the state is saved | A run could not be canceled while a shard is down. |
+| The coordinator fences after the state is saved | Each failover must find the unfinished fences, and a reader must still wait for them. |
+| Fence with a new generation | It changes the history id of the last step, which a viewer takes for a rollback. |
+| Treat a sealed shard as final | A reopening may be on its way. |
+| The first reader that needs the end proposes `CloseRun` (chosen) | A read writes, once for each canceled run and shard. |
 
 ## Measurements
 

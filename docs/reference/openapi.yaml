@@ -297,13 +297,13 @@ paths:
       parameters:
         - *run
         - {name: first_step, in: query, description: The default is the run's first step., schema: {type: integer}}
-        - {name: Last-Event-ID, in: header, description: "Continue after this step, whatever first_step is.", schema: {type: integer}}
+        - {name: Last-Event-ID, in: header, description: "Continue after this step, whatever first_step is. A request with the headers of an EventSource (Accept: text/event-stream and Cache-Control: no-cache) is given ids of the form STEP@CHECKPOINT for it.", schema: {type: string}}
         - *fields
         - *box
         - {name: agent, in: query, description: Send this agent's records as soon as each is saved., schema: {type: string}}
         - name: checkpoint
           in: query
-          description: Even if empty, it gives each event the field "checkpoint". Send the latest one, to get 409 if a rollback has replaced complete steps since.
+          description: Even if empty, it gives each event the field "checkpoint". Send the latest one, to get 409 if a rollback has replaced steps since.
           schema: {type: string}
         - {name: rewind_id, in: query, description: Answer 409 unless the status has this rewind_id., schema: {type: string}}
         - *uid

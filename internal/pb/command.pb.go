@@ -42,6 +42,7 @@ type Command struct {
 	//	*Command_PutReuseStep
 	//	*Command_SumDigests
 	//	*Command_ConfirmDigests
+	//	*Command_CloseRun
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -228,6 +229,15 @@ func (x *Command) GetConfirmDigests() *DigestSum {
 	return nil
 }
 
+func (x *Command) GetCloseRun() *CloseRun {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CloseRun); ok {
+			return x.CloseRun
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -304,6 +314,10 @@ type Command_ConfirmDigests struct {
 	ConfirmDigests *DigestSum `protobuf:"bytes,17,opt,name=confirm_digests,json=confirmDigests,proto3,oneof"`
 }
 
+type Command_CloseRun struct {
+	CloseRun *CloseRun `protobuf:"bytes,110,opt,name=close_run,json=closeRun,proto3,oneof"`
+}
+
 func (*Command_SaveRecords) isCommand_Kind() {}
 
 func (*Command_CreateRun) isCommand_Kind() {}
@@ -335,6 +349,8 @@ func (*Command_PutReuseStep) isCommand_Kind() {}
 func (*Command_SumDigests) isCommand_Kind() {}
 
 func (*Command_ConfirmDigests) isCommand_Kind() {}
+
+func (*Command_CloseRun) isCommand_Kind() {}
 
 // DigestSum covers all digests of a record store.
 type DigestSum struct {
@@ -676,6 +692,60 @@ func (x *CreateRun) GetHasBirths() bool {
 	return false
 }
 
+// CloseRun makes a shard ignore all further records of a generation, even if it is reopened. It is ignored unless that
+// generation is the current one.
+type CloseRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunUid        uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	Generation    uint64                 `protobuf:"fixed64,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseRun) Reset() {
+	*x = CloseRun{}
+	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseRun) ProtoMessage() {}
+
+func (x *CloseRun) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseRun.ProtoReflect.Descriptor instead.
+func (*CloseRun) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CloseRun) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *CloseRun) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // PutReuseStep lets a child take the index of an agent whose last step is below step. It is ignored unless generation
 // is the current one, and holds until that ends.
 type PutReuseStep struct {
@@ -689,7 +759,7 @@ type PutReuseStep struct {
 
 func (x *PutReuseStep) Reset() {
 	*x = PutReuseStep{}
-	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +771,7 @@ func (x *PutReuseStep) String() string {
 func (*PutReuseStep) ProtoMessage() {}
 
 func (x *PutReuseStep) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +784,7 @@ func (x *PutReuseStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutReuseStep.ProtoReflect.Descriptor instead.
 func (*PutReuseStep) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutReuseStep) GetRunUid() uint64 {
@@ -753,7 +823,7 @@ type StageAgents struct {
 
 func (x *StageAgents) Reset() {
 	*x = StageAgents{}
-	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +835,7 @@ func (x *StageAgents) String() string {
 func (*StageAgents) ProtoMessage() {}
 
 func (x *StageAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +848,7 @@ func (x *StageAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageAgents.ProtoReflect.Descriptor instead.
 func (*StageAgents) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StageAgents) GetBatch() *RecordBatch {
@@ -834,7 +904,7 @@ type OpenRun struct {
 
 func (x *OpenRun) Reset() {
 	*x = OpenRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +916,7 @@ func (x *OpenRun) String() string {
 func (*OpenRun) ProtoMessage() {}
 
 func (x *OpenRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +929,7 @@ func (x *OpenRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRun.ProtoReflect.Descriptor instead.
 func (*OpenRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OpenRun) GetRunUid() uint64 {
@@ -916,7 +986,7 @@ type PutReopenings struct {
 
 func (x *PutReopenings) Reset() {
 	*x = PutReopenings{}
-	mi := &file_outstep_v1_command_proto_msgTypes[9]
+	mi := &file_outstep_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +998,7 @@ func (x *PutReopenings) String() string {
 func (*PutReopenings) ProtoMessage() {}
 
 func (x *PutReopenings) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[9]
+	mi := &file_outstep_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1011,7 @@ func (x *PutReopenings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutReopenings.ProtoReflect.Descriptor instead.
 func (*PutReopenings) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PutReopenings) GetRunUid() uint64 {
@@ -979,7 +1049,7 @@ type RewindRun struct {
 
 func (x *RewindRun) Reset() {
 	*x = RewindRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[10]
+	mi := &file_outstep_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1061,7 @@ func (x *RewindRun) String() string {
 func (*RewindRun) ProtoMessage() {}
 
 func (x *RewindRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[10]
+	mi := &file_outstep_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1074,7 @@ func (x *RewindRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRun.ProtoReflect.Descriptor instead.
 func (*RewindRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RewindRun) GetRunUid() uint64 {
@@ -1042,14 +1112,16 @@ type Generation struct {
 	// The reopenings of all shards whose steps the coordinator may have used, oldest first.
 	Reopenings []*Reopening `protobuf:"bytes,5,rep,name=reopenings,proto3" json:"reopenings,omitempty"`
 	// This shard's reopenings after a seal, without min_step. Of those with one first_unsaved_step, only the last.
-	BranchPoints  []*Reopening `protobuf:"bytes,6,rep,name=branch_points,json=branchPoints,proto3" json:"branch_points,omitempty"`
+	BranchPoints []*Reopening `protobuf:"bytes,6,rep,name=branch_points,json=branchPoints,proto3" json:"branch_points,omitempty"`
+	// Set by CloseRun.
+	Closed        bool `protobuf:"varint,110,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_outstep_v1_command_proto_msgTypes[11]
+	mi := &file_outstep_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1133,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[11]
+	mi := &file_outstep_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1146,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -1119,6 +1191,13 @@ func (x *Generation) GetBranchPoints() []*Reopening {
 	return nil
 }
 
+func (x *Generation) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
 // Reopening is an OpenRun that let a sealed shard continue its generation.
 type Reopening struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1136,7 +1215,7 @@ type Reopening struct {
 
 func (x *Reopening) Reset() {
 	*x = Reopening{}
-	mi := &file_outstep_v1_command_proto_msgTypes[12]
+	mi := &file_outstep_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1227,7 @@ func (x *Reopening) String() string {
 func (*Reopening) ProtoMessage() {}
 
 func (x *Reopening) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[12]
+	mi := &file_outstep_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1240,7 @@ func (x *Reopening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reopening.ProtoReflect.Descriptor instead.
 func (*Reopening) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reopening) GetShard() int32 {
@@ -1204,7 +1283,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_outstep_v1_command_proto_msgTypes[13]
+	mi := &file_outstep_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1295,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[13]
+	mi := &file_outstep_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1308,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lineage) GetGenerations() []*Generation {
@@ -1260,7 +1339,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_outstep_v1_command_proto_msgTypes[14]
+	mi := &file_outstep_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1351,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[14]
+	mi := &file_outstep_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1364,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Roster) GetWorkerIds() []uint64 {
@@ -1314,7 +1393,7 @@ var File_outstep_v1_command_proto protoreflect.FileDescriptor
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/token.proto\"\xe9\x06\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/token.proto\"\x9e\a\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -1337,7 +1416,8 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\x0eput_reuse_step\x18< \x01(\v2\x18.outstep.v1.PutReuseStepH\x00R\fputReuseStep\x12!\n" +
 	"\vsum_digests\x18\x10 \x01(\x06H\x00R\n" +
 	"sumDigests\x12@\n" +
-	"\x0fconfirm_digests\x18\x11 \x01(\v2\x15.outstep.v1.DigestSumH\x00R\x0econfirmDigestsB\x06\n" +
+	"\x0fconfirm_digests\x18\x11 \x01(\v2\x15.outstep.v1.DigestSumH\x00R\x0econfirmDigests\x123\n" +
+	"\tclose_run\x18n \x01(\v2\x14.outstep.v1.CloseRunH\x00R\bcloseRunB\x06\n" +
 	"\x04kind\"P\n" +
 	"\tDigestSum\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1367,7 +1447,12 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\tlast_step\x18\x04 \x01(\x05R\blastStep\x12&\n" +
 	"\x0fmax_usage_names\x18\f \x01(\x05R\rmaxUsageNames\x12\x1d\n" +
 	"\n" +
-	"has_births\x18< \x01(\bR\thasBirths\"[\n" +
+	"has_births\x18< \x01(\bR\thasBirths\"C\n" +
+	"\bCloseRun\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x06R\n" +
+	"generation\"[\n" +
 	"\fPutReuseStep\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1e\n" +
 	"\n" +
@@ -1402,7 +1487,7 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\v2\x16.outstep.v1.GenerationR\n" +
 	"generation\x12/\n" +
-	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\"\xf6\x01\n" +
+	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\"\x8e\x02\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
@@ -1413,7 +1498,8 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"reopenings\x18\x05 \x03(\v2\x15.outstep.v1.ReopeningR\n" +
 	"reopenings\x12:\n" +
-	"\rbranch_points\x18\x06 \x03(\v2\x15.outstep.v1.ReopeningR\fbranchPoints\"\x82\x01\n" +
+	"\rbranch_points\x18\x06 \x03(\v2\x15.outstep.v1.ReopeningR\fbranchPoints\x12\x16\n" +
+	"\x06closed\x18n \x01(\bR\x06closed\"\x82\x01\n" +
 	"\tReopening\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
@@ -1440,7 +1526,7 @@ func file_outstep_v1_command_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_command_proto_rawDescData
 }
 
-var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_outstep_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: outstep.v1.Command
 	(*DigestSum)(nil),     // 1: outstep.v1.DigestSum
@@ -1448,51 +1534,53 @@ var file_outstep_v1_command_proto_goTypes = []any{
 	(*SaveRecords)(nil),   // 3: outstep.v1.SaveRecords
 	(*RecordBatch)(nil),   // 4: outstep.v1.RecordBatch
 	(*CreateRun)(nil),     // 5: outstep.v1.CreateRun
-	(*PutReuseStep)(nil),  // 6: outstep.v1.PutReuseStep
-	(*StageAgents)(nil),   // 7: outstep.v1.StageAgents
-	(*OpenRun)(nil),       // 8: outstep.v1.OpenRun
-	(*PutReopenings)(nil), // 9: outstep.v1.PutReopenings
-	(*RewindRun)(nil),     // 10: outstep.v1.RewindRun
-	(*Generation)(nil),    // 11: outstep.v1.Generation
-	(*Reopening)(nil),     // 12: outstep.v1.Reopening
-	(*Lineage)(nil),       // 13: outstep.v1.Lineage
-	(*Roster)(nil),        // 14: outstep.v1.Roster
-	(*Run)(nil),           // 15: outstep.v1.Run
-	(*ClusterMap)(nil),    // 16: outstep.v1.ClusterMap
-	(*Token)(nil),         // 17: outstep.v1.Token
-	(*Ledger)(nil),        // 18: outstep.v1.Ledger
-	(*Message)(nil),       // 19: outstep.v1.Message
+	(*CloseRun)(nil),      // 6: outstep.v1.CloseRun
+	(*PutReuseStep)(nil),  // 7: outstep.v1.PutReuseStep
+	(*StageAgents)(nil),   // 8: outstep.v1.StageAgents
+	(*OpenRun)(nil),       // 9: outstep.v1.OpenRun
+	(*PutReopenings)(nil), // 10: outstep.v1.PutReopenings
+	(*RewindRun)(nil),     // 11: outstep.v1.RewindRun
+	(*Generation)(nil),    // 12: outstep.v1.Generation
+	(*Reopening)(nil),     // 13: outstep.v1.Reopening
+	(*Lineage)(nil),       // 14: outstep.v1.Lineage
+	(*Roster)(nil),        // 15: outstep.v1.Roster
+	(*Run)(nil),           // 16: outstep.v1.Run
+	(*ClusterMap)(nil),    // 17: outstep.v1.ClusterMap
+	(*Token)(nil),         // 18: outstep.v1.Token
+	(*Ledger)(nil),        // 19: outstep.v1.Ledger
+	(*Message)(nil),       // 20: outstep.v1.Message
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
 	3,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
 	5,  // 1: outstep.v1.Command.create_run:type_name -> outstep.v1.CreateRun
-	7,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
-	15, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
-	14, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
-	8,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
-	10, // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
+	8,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
+	16, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
+	15, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
+	9,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
+	11, // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
 	2,  // 7: outstep.v1.Command.put_ledger:type_name -> outstep.v1.PutLedger
-	16, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
-	17, // 9: outstep.v1.Command.put_token:type_name -> outstep.v1.Token
-	9,  // 10: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
-	6,  // 11: outstep.v1.Command.put_reuse_step:type_name -> outstep.v1.PutReuseStep
+	17, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
+	18, // 9: outstep.v1.Command.put_token:type_name -> outstep.v1.Token
+	10, // 10: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
+	7,  // 11: outstep.v1.Command.put_reuse_step:type_name -> outstep.v1.PutReuseStep
 	1,  // 12: outstep.v1.Command.confirm_digests:type_name -> outstep.v1.DigestSum
-	18, // 13: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
-	4,  // 14: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
-	4,  // 15: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	19, // 16: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
-	11, // 17: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
-	12, // 18: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
-	11, // 19: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
-	12, // 20: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
-	12, // 21: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
-	11, // 22: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	15, // 23: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	6,  // 13: outstep.v1.Command.close_run:type_name -> outstep.v1.CloseRun
+	19, // 14: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
+	4,  // 15: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
+	4,  // 16: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
+	20, // 17: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
+	12, // 18: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	13, // 19: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
+	12, // 20: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	13, // 21: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
+	13, // 22: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
+	12, // 23: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	16, // 24: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -1521,6 +1609,7 @@ func file_outstep_v1_command_proto_init() {
 		(*Command_PutReuseStep)(nil),
 		(*Command_SumDigests)(nil),
 		(*Command_ConfirmDigests)(nil),
+		(*Command_CloseRun)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1528,7 +1617,7 @@ func file_outstep_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_command_proto_rawDesc), len(file_outstep_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

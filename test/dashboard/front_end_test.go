@@ -2,8 +2,13 @@ package dashboard
 
 import (
 	"fmt"
+	"io"
+	"log"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -50,6 +55,45 @@ func TestTheExamplePageFollowsATownFromAnAllowedOriginOnly(t *testing.T) {
 	close(town.heldStatuses)
 	page.waitForText("#status", "Step 10: 2 agents. The run has ended.")
 	require.Equal(t, "3,4,5,6,7,8,9,10,10", page.evaluateScript(t, "lines"))
+}
+
+func TestAnEventSourceContinuesOnlyInItsOwnHistory(t *testing.T) {
+	t.Parallel()
+	page, town := startBrowser(t), startCluster(t, transport.Security{})
+	// An EventSource cannot send a token, so a proxy adds it. The proxy holds reconnections during the replacement.
+	var replacement sync.RWMutex
+	proxy := loopback.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		replacement.RLock()
+		defer replacement.RUnlock()
+		request.SetURL(&url.URL{Scheme: "http", Host: town.cluster.Servers[0].Address})
+		request.Out.Header.Set("Authorization", "Bearer "+town.cluster.GeneratedToken)
+	}, ErrorLog: log.New(io.Discard, "", 0)})
+	t.Cleanup(proxy.Close)
+	town.holdsLastStep.Store(true)
+	town.submitRun("demo", agents)
+	page.runActions(chromedp.Navigate(proxy.URL + "/healthz"))
+	page.evaluateScript(t, `window.ids = [], window.source = new EventSource("/v1/runs/demo/stream?fields=id"),
+		source.onmessage = (event) => ids.push(event.lastEventId)`)
+	page.waitForValue("ids", "0,1,2")
+	proxy.CloseClientConnections()
+	close(town.heldStatuses)
+	const expectedIDs = "0,1,2,3,4,5,6,7,8,9"
+	page.waitForValue("ids", expectedIDs)
+
+	func() {
+		replacement.Lock()
+		defer replacement.Unlock()
+		proxy.CloseClientConnections()
+		require.NoError(t, town.client.ControlRun(t.Context(), api.RunReference{ID: "demo"}, "delete"))
+		town.holdsLastStep.Store(false)
+		town.submitRun("demo", agents)
+		require.Eventually(t, func() bool {
+			run, err := town.client.GetRun(t.Context(), api.RunReference{ID: "demo"})
+			return err == nil && run.State == api.StateCompleted
+		}, waitTimeout, waitTimeout/1000)
+	}()
+	page.waitForValue("source.readyState === EventSource.CLOSED", "true")
+	require.Equal(t, expectedIDs, page.evaluateScript(t, "ids"))
 }
 
 func TestTheDashboardWorksWithAReadTokenUntilItIsRevoked(t *testing.T) {

@@ -52,6 +52,19 @@ func TestAStreamHasTheRecordsOfTheExport(t *testing.T) {
 	})
 }
 
+func TestTheStreamOfACanceledRunEndsAtItsFinalStep(t *testing.T) {
+	forEachShardCount(t, func(t *testing.T, cluster *cluster) {
+		run := cluster.submitRun(t, startModel(t, respondWithChecksum).writeScenario(t, 100_000, buildAgentLines(3)...))
+		run.fetchBody("/snapshots/3?wait=30s")
+		run.runCommand("cancel")
+		events := run.fetchBody("/stream?fields=id")
+		require.True(t, strings.HasSuffix(events, "event: end\ndata: {}\n\n"))
+		stepCount := strings.Count(events, "id: ")
+		status, _ := cluster.fetchPath(t, fmt.Sprintf("/v1/runs/%s/snapshots/%d?wait=200ms", run.id, stepCount))
+		require.Equal(t, http.StatusConflict, status)
+	})
+}
+
 func TestAFollowerMissesAndRepeatsNothingWhileEachServerIsKilled(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 1, SlotCount: 64})

@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -155,6 +156,7 @@ func (cache *pageCache) readRecord(
 	}
 	page := &Page{Step: record.Step, BeginsStep: true, EndsStep: true, endsAgent: record.IsRemoved}
 	page.addRecord(record.Position, world.AppendRecord(nil, record))
+	page.recordDigest = xxhash.Sum64(page.records) | 1
 	return []*Page{page}, nil
 }
 

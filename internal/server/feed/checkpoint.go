@@ -2,7 +2,9 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
@@ -13,16 +15,27 @@ var errRolledBack = &api.Error{
 	Code: api.CodeInvalidState, Message: "the run has lost steps in a rollback, so the steps that were sent may differ",
 }
 
+const checkpointFormat = "%d-%d-%x-%s"
+
 // Checkpoint identifies the steps that all agents had saved at one time. Its zero value identifies none.
 type Checkpoint struct {
 	completeStep world.Step
 	historyID    string
+	// lastRecord stands for the steps of a single agent above completeStep, whose history id changes at any election.
+	lastRecord recordMark
+}
+
+// recordMark identifies a record, unless digest is 0.
+type recordMark struct {
+	step   world.Step
+	digest uint64
 }
 
 // ParseCheckpoint takes a result of Checkpoint.String, or "".
 func ParseCheckpoint(text string) (checkpoint Checkpoint, err error) {
 	if text != "" {
-		_, err = fmt.Sscanf(text, "%d-%s", &checkpoint.completeStep, &checkpoint.historyID)
+		_, err = fmt.Sscanf(text, checkpointFormat,
+			&checkpoint.completeStep, &checkpoint.lastRecord.step, &checkpoint.lastRecord.digest, &checkpoint.historyID)
 	}
 	return checkpoint, err
 }
@@ -36,7 +49,8 @@ func (checkpoint *Checkpoint) IncludeStep(step world.Step) {
 }
 
 func (checkpoint Checkpoint) String() string {
-	return fmt.Sprintf("%d-%s", checkpoint.completeStep, checkpoint.historyID)
+	return fmt.Sprintf(checkpointFormat,
+		checkpoint.completeStep, checkpoint.lastRecord.step, checkpoint.lastRecord.digest, checkpoint.historyID)
 }
 
 // checkSameHistory detects a rollback of all shards, which leaves them consistent and needs no rewind.
@@ -57,6 +71,22 @@ func (hub *Hub) checkSameHistory(ctx context.Context, previous Checkpoint, curre
 		return errRolledBack
 	}
 	return nil
+}
+
+// checkSameRecord fails unless the agent of key still has the record that a viewer received last.
+func (hub *Hub) checkSameRecord(ctx context.Context, current *progress, key pageKey, expected recordMark) error {
+	if expected.digest == 0 {
+		return nil
+	}
+	if expected.step < key.agent.FirstStep || expected.step > world.Step(current.run.GetSpec().GetSteps()) {
+		return errRolledBack
+	}
+	key.first.Step = expected.step
+	pages, err := hub.pages.readRecord(ctx, current, key, hub.pages.replayReads)
+	if errors.Is(err, io.EOF) || err == nil && (len(pages) == 0 || pages[0].recordDigest != expected.digest) {
+		return errRolledBack
+	}
+	return err
 }
 
 func (hub *Hub) getHistoryID(ctx context.Context, run *pb.Run, lastStep world.Step) (string, error) {

@@ -31,6 +31,7 @@ type Cursor struct {
 	// read is the pending read of next, or nil.
 	read          *pageRead
 	hasAgentEnded bool
+	lastRecord    recordMark
 }
 
 // OpenCursor returns a cursor that sees every step that was complete before the call. The caller must close it.
@@ -47,6 +48,9 @@ func (hub *Hub) OpenCursor(ctx context.Context, run *pb.Run, selection Selection
 	if err == nil {
 		err = hub.checkSameHistory(ctx, selection.Checkpoint, latest)
 	}
+	if err == nil && cursor.next.isSingleAgent() {
+		err = hub.checkSameRecord(ctx, latest, cursor.next, selection.Checkpoint.lastRecord)
+	}
 	if err != nil {
 		cursor.Close()
 		return nil, err
@@ -57,14 +61,15 @@ func (hub *Hub) OpenCursor(ctx context.Context, run *pb.Run, selection Selection
 // Close releases the feed.
 func (cursor *Cursor) Close() { cursor.hub.leaveFeed(cursor.feed) }
 
-// GetCheckpoint covers every complete step that ReadPage has returned.
-func (cursor *Cursor) GetCheckpoint() Checkpoint { return cursor.feed.latest.Load().Checkpoint }
+// GetCheckpoint covers every step that ReadPage has returned.
+func (cursor *Cursor) GetCheckpoint() Checkpoint {
+	checkpoint := cursor.feed.latest.Load().Checkpoint
+	checkpoint.lastRecord = cursor.lastRecord
+	return checkpoint
+}
 
 // IsEnding reports whether the run is completed or canceled, so that ReadPage waits for no call.
-func (cursor *Cursor) IsEnding() bool {
-	latest := cursor.feed.latest.Load()
-	return latest.hasEnded || latest.run.GetState() == pb.RunState_RUN_STATE_CANCELED
-}
+func (cursor *Cursor) IsEnding() bool { return cursor.feed.latest.Load().hasEnded }
 
 // ReadPage returns the next page, or nil if that is not at hand within timeout. It returns io.EOF after the last
 // page of a completed or canceled run, or of a removed agent.
@@ -119,6 +124,7 @@ func (cursor *Cursor) ReadPage(ctx context.Context, timeout time.Duration) (*Pag
 
 func (cursor *Cursor) advancePast(page *Page) {
 	cursor.next, cursor.hasAgentEnded = cursor.next.getSuccessor(page), page.endsAgent
+	cursor.lastRecord = recordMark{page.Step, page.recordDigest}
 }
 
 // finishRead takes the outcome of a read that is done, if the cursor has one.

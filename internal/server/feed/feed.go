@@ -126,7 +126,7 @@ func (hub *Hub) runFeed(key feedKey, feed *feed) {
 	}
 }
 
-// pollProgress reads the run before its clocks, so those of a completed run are final.
+// pollProgress reads the run before its clocks, so those of an ended run are final.
 func (hub *Hub) pollProgress(ctx context.Context, previous *progress) (*progress, error) {
 	run, err := hub.cluster.GetRun(ctx, previous.run.GetName())
 	switch {
@@ -136,6 +136,10 @@ func (hub *Hub) pollProgress(ctx context.Context, previous *progress) (*progress
 		return nil, status.Errorf(codes.NotFound, "run %q was deleted", run.GetName())
 	case run.GetRewindGeneration() != previous.run.GetRewindGeneration():
 		return nil, ErrRewound
+	case run.GetState() == pb.RunState_RUN_STATE_CANCELED:
+		if err := hub.cluster.CloseCanceledRun(ctx, run); err != nil {
+			return nil, err
+		}
 	}
 	clocks, inconsistency, err := hub.cluster.GetCheckedProgress(ctx, run)
 	if err != nil {
@@ -144,11 +148,9 @@ func (hub *Hub) pollProgress(ctx context.Context, previous *progress) (*progress
 	if inconsistency != nil {
 		return nil, &api.Error{Code: api.CodeInvalidState, Message: inconsistency.FormatReason(run)}
 	}
-	// Records that were on their way to a shard are still saved after a cancellation, so they get one more interval.
-	isJustCanceled := run.GetState() == pb.RunState_RUN_STATE_CANCELED && previous.run.IsActive()
 	current := &progress{
 		run: run, Checkpoint: Checkpoint{completeStep: run.GetCompleteStep(clocks)},
-		hasEnded: !run.IsActive() && !run.HasLostCompletion(clocks) && !isJustCanceled,
+		hasEnded: !run.IsActive() && !run.HasLostCompletion(clocks),
 	}
 	if current.historyID, err = hub.getHistoryID(ctx, run, current.completeStep); err != nil {
 		return nil, err

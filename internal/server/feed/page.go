@@ -18,7 +18,9 @@ type Page struct {
 	nextAgent world.AgentIndex
 	// endsAgent marks the last page of a single agent that is removed.
 	endsAgent bool
-	records   []byte
+	// recordDigest is 0 unless the page is of a single agent.
+	recordDigest uint64
+	records      []byte
 	// entries lets a viewer skip the records outside its box without decoding them.
 	entries []pageEntry
 }

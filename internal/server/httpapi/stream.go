@@ -45,11 +45,25 @@ func parseProjection(request *http.Request) (fields []*projection.Field, box pro
 	return fields, box, nil
 }
 
+// An EventSource reconnects with its first URL and the last id, and a step alone does not say in which history it was
+// received. So each of its events is followed by a block that has only an id, of the form STEP@CHECKPOINT. The standard
+// makes that the last id without dispatching an event. Other clients get no such block, since several libraries would
+// report it as an empty event. They can change their URL, and so send the checkpoint there.
+
+func isEventSource(request *http.Request) bool {
+	return request.Header.Get("Accept") == "text/event-stream" && request.Header.Get("Cache-Control") == "no-cache"
+}
+
+func parseLastEventID(request *http.Request) (step, checkpoint string) {
+	step, checkpoint, _ = strings.Cut(request.Header.Get("Last-Event-ID"), "@")
+	return step, checkpoint
+}
+
 // parseFirstStreamStep accepts steps above the run's last, since the run may be extended.
 func parseFirstStreamStep(request *http.Request, run *pb.Run) (world.Step, error) {
 	name, text, offset := "first_step", cmp.Or(request.URL.Query().Get("first_step"), "0"), uint64(0)
-	if lastEventID := request.Header.Get("Last-Event-ID"); lastEventID != "" {
-		name, text, offset = "Last-Event-ID", lastEventID, 1
+	if lastStep, _ := parseLastEventID(request); lastStep != "" {
+		name, text, offset = "Last-Event-ID", lastStep, 1
 	}
 	step, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
@@ -71,7 +85,8 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	if id := parameters.Get("rewind_id"); id != "" && id != formatRewindID(run) {
 		return feed.ErrRewound
 	}
-	checkpoint, err := feed.ParseCheckpoint(parameters.Get("checkpoint"))
+	_, lastCheckpoint := parseLastEventID(request)
+	checkpoint, err := feed.ParseCheckpoint(cmp.Or(lastCheckpoint, parameters.Get("checkpoint")))
 	if err != nil {
 		return newError(api.CodeInvalidArgument, "checkpoint must be empty, or that of an earlier event")
 	}
@@ -106,7 +121,7 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		stream := &eventStream{
 			cursor: cursor, fields: fields, box: box, ids: ids, commentInterval: commentInterval,
 			response:         newBudgetedResponse(writer, request, handler.largePages),
-			sendsCheckpoints: parameters.Has("checkpoint"),
+			sendsCheckpoints: parameters.Has("checkpoint"), extendsIDs: isEventSource(request),
 		}
 		if request.Header.Get("Prefer") == "processing" {
 			stream.commentInterval = interimInterval
@@ -146,6 +161,7 @@ type eventStream struct {
 	ids              world.AgentIDs
 	commentInterval  time.Duration
 	sendsCheckpoints bool
+	extendsIDs       bool
 	response         *budgetedResponse
 
 	output io.Writer
@@ -224,6 +240,9 @@ func (stream *eventStream) writePage(page *feed.Page) error {
 	stream.record = world.Record{Usage: stream.record.Usage} // It would keep the page in memory.
 	if page.EndsStep {
 		stream.buffer, stream.isInEvent = append(stream.buffer, "]\n\n"...), false
+		if stream.extendsIDs {
+			stream.buffer = fmt.Appendf(stream.buffer, "id: %d@%v\n\n", page.Step, stream.cursor.GetCheckpoint())
+		}
 	}
 	if err != nil || len(stream.buffer) < streamBufferBytes/2 {
 		return err

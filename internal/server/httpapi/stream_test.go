@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -54,8 +55,8 @@ func (viewer *viewer) start(t *testing.T, handler http.Handler, query string, he
 		time.Sleep(time.Minute) // The fake's reads end.
 	})
 	request := newGetRequest(runPath + "/stream?" + query).WithContext(ctx)
-	if header != nil {
-		request.Header.Set(header[0], header[1])
+	for pair := range slices.Chunk(header, 2) {
+		request.Header.Set(pair[0], pair[1])
 	}
 	go func() {
 		defer func() {
@@ -200,6 +201,75 @@ func TestAViewerCannotContinueInAHistoryThatReplacedItsOwn(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		require.Contains(t, continueStream().getEvents(), "lost steps in a rollback")
+	})
+}
+
+func setGenerations(node *fakeshards.Node, generation uint64) {
+	for shard := range node.State.Generations {
+		node.State.Generations[shard].Store(generation)
+	}
+}
+
+func TestAnEventSourceCannotContinueInAHistoryThatReplacedItsOwn(t *testing.T) {
+	for name, change := range map[string]func(*fakeshards.Node){
+		"rollback":   func(node *fakeshards.Node) { setGenerations(node, 9) },
+		"lost steps": func(node *fakeshards.Node) { node.State.SetClocks(4) },
+		"rewind":     func(node *fakeshards.Node) { changeRun(node, func(run *pb.Run) { run.RewindGeneration++ }) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			handler, node := newReadingHandler(1)
+			connect := func(lastID string) *viewer {
+				return new(viewer).start(t, handler, "first_step=5&fields=x,y",
+					"Accept", "text/event-stream", "Cache-Control", "no-cache", "Last-Event-ID", lastID)
+			}
+			idBlock, isEventUnchanged := strings.CutPrefix(connect("").getEvents(), formatEvents(5, 5, 0))
+			require.True(t, isEventUnchanged)
+			lastID := regexp.MustCompile("^id: (5@.*)\n\n$").FindStringSubmatch(idBlock)[1]
+			node.State.SetClocks(6)
+			require.True(t, strings.HasPrefix(connect(lastID).getEvents(), formatEvents(6, 6, 0)))
+			change(node)
+			refused := connect(lastID)
+			refused.getEvents()
+			require.Equal(t, "complete", refused.outcome.Load())
+			require.Equal(t, http.StatusConflict, refused.Code, name)
+		})
+	}
+}
+
+func TestTheCheckpointOfAnAgentCoversItsStepsAboveTheCompleteOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, node := newReadingHandler(2)
+		var output atomic.Int32
+		node.GetOutput = func(_, _ int32) []byte { return fmt.Append(nil, output.Load()) }
+		node.State.Clocks[1].Store(7)
+		first := new(viewer).start(t, handler, "agent=000001&first_step=7&checkpoint=").getEvents()
+		checkpoint := regexp.MustCompile("^id: 7\ncheckpoint: (.*)\n").FindStringSubmatch(first)[1]
+		continueStream := func() string {
+			return new(viewer).start(t, handler, "agent=000001&first_step=8&checkpoint="+checkpoint).getEvents()
+		}
+		node.State.Clocks[1].Store(8)
+		require.Contains(t, continueStream(), "id: 8\n")
+		output.Add(1)
+		require.Contains(t, continueStream(), "lost steps in a rollback")
+		output.Add(-1)
+		node.State.Clocks[1].Store(6)
+		require.Contains(t, continueStream(), "lost steps in a rollback")
+	})
+}
+
+// The record of step 6 precedes the CloseRun in each shard's log.
+func TestTheStreamOfACanceledRunEndsOnlyAfterItsLastStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, node := newReadingHandler(2)
+		setGenerations(node, 9)
+		changeRun(node, cancelRun)
+		late := new(viewer).start(t, handler, "fields=x,y&first_step=5")
+		time.Sleep(fakeshards.CommitDelay / 2)
+		node.State.SetClocks(6)
+		require.Equal(t, formatEvents(5, 6, 0, 1)+endEvent, late.getEvents())
+		for shard := range node.State.ClosedGenerations {
+			require.EqualValues(t, 9, node.State.ClosedGenerations[shard].Load())
+		}
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 	"outstep/internal/rpc"
 )
 
-// shardReader is the read-only part of one node's rpc.ShardServiceServer. The local
+// shardReader is the part of one node's rpc.ShardServiceServer that reads need. The local
 // service's messages are not copied, so neither side may modify one after it is sent.
 type shardReader interface {
 	GetRun(context.Context, *pb.GetRunRequest) (*pb.Run, error)
@@ -24,6 +24,7 @@ type shardReader interface {
 	ReadMessages(context.Context, *pb.ReadMessagesRequest) (*pb.MessageList, error)
 	ListAgentIDs(*pb.ShardRun, grpc.ServerStreamingServer[pb.AgentIDs]) error
 	ScanRecords(*pb.ScanRecordsRequest, grpc.ServerStreamingServer[pb.RecordBatch]) error
+	Propose(context.Context, *pb.ProposeRequest) (*emptypb.Empty, error)
 }
 
 // remoteReader is the shardReader of another node.

@@ -78,6 +78,8 @@ func (update *update) applyCommand(command *pb.Command) error {
 		return update.stageAgents(kind.StageAgents)
 	case *pb.Command_OpenRun:
 		return update.openRun(kind.OpenRun)
+	case *pb.Command_CloseRun:
+		return update.closeRun(kind.CloseRun)
 	case *pb.Command_PutReopenings:
 		return update.putReopenings(kind.PutReopenings)
 	case *pb.Command_PutReuseStep:

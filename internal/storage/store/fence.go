@@ -15,6 +15,8 @@ import (
 // MaxLineageLength is the number of latest generations that a shard keeps for a run.
 const MaxLineageLength = 1024
 
+var errClosed = errors.New("run is closed, because it was canceled")
+
 // fence decides which generation may save records of a run. It is an immutable value.
 //
 // A record may be saved only if its input is the saved history. The generation names the
@@ -55,6 +57,9 @@ func (fence fence) checkGeneration(generation uint64) error {
 
 func (fence fence) checkOpen(generation, term uint64) error {
 	err := fence.checkGeneration(generation)
+	if err == nil && fence.getLast().GetClosed() {
+		return errClosed
+	}
 	if err == nil && fence.isSealed(term) {
 		return ErrSealed
 	}
@@ -112,6 +117,15 @@ func (update *update) putReopenings(command *pb.PutReopenings) error {
 	})
 }
 
+func (update *update) closeRun(command *pb.CloseRun) error {
+	return update.modifyFence(command.GetRunUid(), func(run *run) bool {
+		return run.pending.getGeneration() == command.GetGeneration()
+	}, func(run *run) error {
+		run.pending.lineage = editLastGeneration(run.pending.lineage, func(last *pb.Generation) { last.Closed = true })
+		return nil
+	})
+}
+
 // addBranchPoint records that a rollback may have preceded the reopening, so that the steps above the shard's lowest
 // clock may be saved a second time.
 func (run *run) addBranchPoint(last *pb.Generation) {
@@ -155,7 +169,7 @@ func (run *run) signalFenceChange() {
 
 // CheckSave returns ErrWrongGeneration or ErrSealed if the shard would now discard a
 // record of this generation that the run may still need. It returns nil if the run is
-// open for the generation, has all steps of that generation or does not exist.
+// open for the generation, has all steps of that generation, is closed or does not exist.
 //
 // A batch may be acknowledged if the leader passes this check both before it proposes
 // the batch and after it has applied it. The proposal is applied in the leader's term or
@@ -185,7 +199,8 @@ func (store *Store) WaitUntilUnsealed(ctx context.Context, uid world.RunUID, gen
 }
 
 func (run *run) checkSave(generation, appliedTerm uint64) error {
-	if err := run.published.checkOpen(generation, appliedTerm); err != nil && !run.hasAllStepsOf(generation) {
+	err := run.published.checkOpen(generation, appliedTerm)
+	if err != nil && !errors.Is(err, errClosed) && !run.hasAllStepsOf(generation) {
 		return fmt.Errorf("shard %d refuses records of run %s: %w", run.shard, run.uid, err)
 	}
 	return nil

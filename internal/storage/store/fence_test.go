@@ -63,6 +63,30 @@ func TestCheckSave(t *testing.T) {
 	}
 }
 
+func TestAClosedGenerationSavesNothingEvenAfterAReopening(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	makeClose := func(generation uint64) *pb.Command {
+		closeRun := &pb.CloseRun{RunUid: uint64(testUID), Generation: generation}
+		return &pb.Command{Kind: &pb.Command_CloseRun{CloseRun: closeRun}}
+	}
+	saveStep := func(generation uint64, step world.Step) (clock int32) {
+		applyCommands(t, store, makeFencedSave(testUID, generation, makeRecord(0, step, 1)))
+		progress, err := store.GetProgress(testUID)
+		require.NoError(t, err)
+		return progress.GetMinStep()
+	}
+	applyCommands(t, store, makeCreate(testUID, 1, 0, 9), makeSave(testUID, makeRecord(0, 0, 1)),
+		makeOpen(testUID, 0, &pb.Generation{Id: 1}, 0), makeClose(2))
+	require.EqualValues(t, 1, saveStep(1, 1), "the close of another generation")
+	applyCommands(t, store, makeClose(1))
+	require.EqualValues(t, 1, saveStep(1, 2))
+	applyCommands(t, store, newTerm, makeOpen(testUID, 1, &pb.Generation{Id: 1, ReopeningNumber: 1}, 0))
+	require.EqualValues(t, 1, saveStep(1, 2))
+	require.NoError(t, store.CheckSave(testUID, 1), "a worker must not wait for a reopening")
+	applyCommands(t, store, makeOpen(testUID, 1, &pb.Generation{Id: 2}, 0), makeClose(1))
+	require.EqualValues(t, 2, saveStep(2, 2), "a rollback of the catalog has made the run active")
+}
+
 func TestFenceChangesReachWaitersAndFollowersWithoutDelay(t *testing.T) {
 	store := openStore(t, makeConfig(vfs.NewMem()))
 	synctest.Test(t, func(t *testing.T) {

@@ -54,6 +54,8 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 		}
 	case *pb.Command_PutReuseStep:
 		return validateGeneration(&pb.Generation{Id: kind.PutReuseStep.GetGeneration()})
+	case *pb.Command_CloseRun:
+		return validateGeneration(&pb.Generation{Id: kind.CloseRun.GetGeneration()})
 	case *pb.Command_PutReopenings:
 		return validateGeneration(&pb.Generation{Id: kind.PutReopenings.GetGeneration()})
 	case *pb.Command_DropRun, *pb.Command_SumDigests, *pb.Command_ConfirmDigests:
