@@ -815,6 +815,8 @@ type CoordinatorMessage struct {
 	ConfirmedCallIds []uint64 `protobuf:"varint,3,rep,packed,name=confirmed_call_ids,json=confirmedCallIds,proto3" json:"confirmed_call_ids,omitempty"`
 	// Calls to abort and results to discard. Unknown ids are ignored.
 	CanceledCallIds []uint64 `protobuf:"varint,4,rep,packed,name=canceled_call_ids,json=canceledCallIds,proto3" json:"canceled_call_ids,omitempty"`
+	// Running calls that wait in the queue of their endpoint. The timeout of each begins again.
+	ExtendedCallIds []uint64 `protobuf:"varint,100,rep,packed,name=extended_call_ids,json=extendedCallIds,proto3" json:"extended_call_ids,omitempty"`
 	// Runs that will get no more tasks. Their calls are aborted and their results discarded.
 	EndedRunUids []uint64 `protobuf:"fixed64,5,rep,packed,name=ended_run_uids,json=endedRunUids,proto3" json:"ended_run_uids,omitempty"`
 	// Runs whose calls lose their generation, as at the end of a session. This precedes the barrier that accompanies it.
@@ -893,6 +895,13 @@ func (x *CoordinatorMessage) GetConfirmedCallIds() []uint64 {
 func (x *CoordinatorMessage) GetCanceledCallIds() []uint64 {
 	if x != nil {
 		return x.CanceledCallIds
+	}
+	return nil
+}
+
+func (x *CoordinatorMessage) GetExtendedCallIds() []uint64 {
+	if x != nil {
+		return x.ExtendedCallIds
 	}
 	return nil
 }
@@ -1213,12 +1222,13 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xed\x04\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x99\x05\n" +
 	"\x12CoordinatorMessage\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\x12&\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x10.outstep.v1.TaskR\x05tasks\x12,\n" +
 	"\x12confirmed_call_ids\x18\x03 \x03(\x04R\x10confirmedCallIds\x12*\n" +
-	"\x11canceled_call_ids\x18\x04 \x03(\x04R\x0fcanceledCallIds\x12$\n" +
+	"\x11canceled_call_ids\x18\x04 \x03(\x04R\x0fcanceledCallIds\x12*\n" +
+	"\x11extended_call_ids\x18d \x03(\x04R\x0fextendedCallIds\x12$\n" +
 	"\x0eended_run_uids\x18\x05 \x03(\x06R\fendedRunUids\x12(\n" +
 	"\x10revoked_run_uids\x18F \x03(\x06R\x0erevokedRunUids\x12\x18\n" +
 	"\abarrier\x18\x06 \x01(\x04R\abarrier\x12=\n" +

@@ -48,7 +48,8 @@ type task struct {
 	// request is set before FinishLoad, unless isInline.
 	request *request
 	// cancel, guarded by worker.mutex, ends the fetch or the attempt that began last. It may be nil.
-	cancel context.CancelFunc
+	cancel  context.CancelFunc
+	timeout model.Timeout
 	// isLookupCanceled is set if the call was aborted while the ids in its response were being resolved.
 	isLookupCanceled bool
 }
@@ -203,6 +204,7 @@ func (task *task) callModel(request *request) (model.Result, error) {
 		Token:          strconv.FormatUint(task.CallID, 16),
 		PreviousError:  task.previousError,
 		Kind:           task.attemptKind,
+		Timeout:        &task.timeout,
 		BeforeSend: func(digest uint64, cancel context.CancelFunc) (maySend bool) {
 			if task.session.mayStartCall() {
 				// BeginCall refuses after ActionRelease, which otherwise follows

@@ -172,6 +172,8 @@ func (worker *worker) performAction(action calltable.Action) {
 		action.Task.Payload.(*task).startLoad()
 	case calltable.ActionCall:
 		worker.goroutines.Go(action.Task.Payload.(*task).runCall)
+	case calltable.ActionExtend:
+		action.Task.Payload.(*task).timeout.Restart()
 	case calltable.ActionRelease:
 		if task, ok := action.Task.Payload.(*task); ok && task.cancel != nil {
 			task.cancel()

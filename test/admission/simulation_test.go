@@ -42,6 +42,8 @@ type call struct {
 	dispatch.Start
 	request  backend.Call
 	sendTime time.Duration
+	// extensionTime is the latest restart of the timeout, or 0.
+	extensionTime time.Duration
 	// phaseIndex is that of sendTime.
 	phaseIndex                              int
 	isAccepted, isInFirstWindow, isFinished bool
@@ -72,8 +74,9 @@ type simulation struct {
 	now                       time.Duration
 	phaseIndex, acceptedCount int
 	events                    eventHeap
-	// sent has the calls that may time out, in order of their sendTime.
-	sent, answered []*call
+	// sent has the starts and restarts of timeouts, in order of their time.
+	sent     []event
+	answered []*call
 }
 
 // simulateScenario runs the whole timeline on a dispatcher without runs or workers.
@@ -147,6 +150,12 @@ func (simulation *simulation) executeDecisions() {
 				simulation.finishCall(canceled, pb.Outcome_OUTCOME_CANCELED)
 			}
 		}
+		for _, extension := range decisions.Extensions {
+			if extended := simulation.calls[extension.Call]; extended != nil && extended.sendTime > 0 {
+				extended.extensionTime = simulation.now
+				simulation.sent = append(simulation.sent, event{simulation.now, extended})
+			}
+		}
 		for _, uid := range decisions.LedgerSaves {
 			simulation.runs[uid-1].HandleLedgerSaved(simulation.runs[uid-1].PrepareLedger())
 		}
@@ -170,7 +179,7 @@ func (simulation *simulation) getDeadline() time.Duration {
 		deadline = min(deadline, simulation.events[0].time)
 	}
 	if len(simulation.sent) > 0 {
-		deadline = min(deadline, simulation.sent[0].sendTime+simulation.timeout)
+		deadline = min(deadline, simulation.sent[0].time+simulation.timeout)
 	}
 	return deadline
 }
@@ -184,11 +193,11 @@ func (simulation *simulation) advanceTime(now time.Duration) {
 		simulation.deliverResponse(answered)
 	}
 	for ; len(simulation.sent) > 0; simulation.sent = simulation.sent[1:] {
-		if oldest := simulation.sent[0]; !oldest.isFinished {
-			if oldest.sendTime+simulation.timeout > now {
+		if oldest := simulation.sent[0]; !oldest.call.isFinished && oldest.time >= oldest.call.extensionTime {
+			if oldest.time+simulation.timeout > now {
 				break
 			}
-			simulation.finishCall(oldest, pb.Outcome_OUTCOME_FAILED)
+			simulation.finishCall(oldest.call, pb.Outcome_OUTCOME_FAILED)
 		}
 	}
 	for len(simulation.events) > 0 && simulation.events[0].time <= now {
@@ -233,7 +242,7 @@ func (simulation *simulation) drawSize(sent *call) float64 {
 
 func (simulation *simulation) sendRequest(sent *call) {
 	sent.sendTime, sent.phaseIndex = simulation.now, simulation.phaseIndex
-	simulation.sent = append(simulation.sent, sent)
+	simulation.sent = append(simulation.sent, event{simulation.now, sent})
 	state := simulation.phases[simulation.phaseIndex].selectFor(int(sent.URLIndex))
 	if simulation.isBroken(sent.Run) {
 		sent.refusal.mode = simulation.brokenRun

@@ -179,6 +179,11 @@ func (simulation *simulation) executeDecisions() (nextTime time.Duration, err er
 		}
 		delete(simulation.calls, cancel.Call)
 	}
+	for _, extension := range decisions.Extensions {
+		if call := simulation.calls[extension.Call]; call != nil && call.deadline > 0 {
+			simulation.startTimeout(call)
+		}
+	}
 	for _, save := range decisions.IdleSaves {
 		simulation.idleSaves = append(simulation.idleSaves,
 			idleSave{simulation.now + simulation.CommitDelay, slices.Clone(save.Steps)})

@@ -22,6 +22,8 @@ type simulatedCall struct {
 	request                       backend.Call
 	endpointIndex                 int
 	unconfirmed, isSent, finished bool
+	// deadline is 0 until the request is sent.
+	deadline time.Duration
 }
 
 type simulatedWorker struct {
@@ -67,7 +69,7 @@ func (simulation *simulation) exchangeCalls() {
 		simulation.finishCall(call, pb.Outcome_OUTCOME_SUCCEEDED)
 	}
 	for ; len(simulation.timeouts) > 0; simulation.timeouts = simulation.timeouts[1:] {
-		if timeout := simulation.timeouts[0]; !timeout.call.finished {
+		if timeout := simulation.timeouts[0]; !timeout.call.finished && timeout.time == timeout.call.deadline {
 			if timeout.time > simulation.now {
 				break
 			}
@@ -90,8 +92,7 @@ func (simulation *simulation) sendRequest(call *simulatedCall) {
 		return
 	}
 	simulation.acceptedCallCount++
-	simulation.timeouts = append(simulation.timeouts,
-		event{simulation.now + simulation.Model.GetTimeout().AsDuration(), call})
+	simulation.startTimeout(call)
 }
 
 // finishCall frees the slot of an unfinished call and reports its outcome.
@@ -135,4 +136,9 @@ func (simulation *simulation) buildReport(call *simulatedCall, outcome pb.Outcom
 		}
 	}
 	return report
+}
+
+func (simulation *simulation) startTimeout(call *simulatedCall) {
+	call.deadline = simulation.now + simulation.Model.GetTimeout().AsDuration()
+	simulation.timeouts = append(simulation.timeouts, event{call.deadline, call})
 }

@@ -184,6 +184,7 @@ func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 	core.output.MaxSaveDelay = core.dispatcher.GetSaveDelay()
 	core.output.ReportInterval = core.dispatcher.GetStatistics().ReportInterval
 	core.output.Confirms = core.addressCalls(decisions.Confirms)
+	core.output.Extensions = core.addressCalls(decisions.Extensions)
 	core.output.Cancels = core.addressCalls(append(core.canceledResults, decisions.Cancels...))
 	core.canceledResults = core.canceledResults[:0]
 	for _, pause := range decisions.Pauses {

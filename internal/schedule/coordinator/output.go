@@ -16,6 +16,7 @@ type Output struct {
 	MaxSaveDelay      time.Duration
 	ReportInterval    time.Duration
 	Confirms, Cancels []SessionCall
+	Extensions        []SessionCall
 	// These three go to every session. A Barrier of 0 is none, and accompanies no RevokedRuns.
 	EndedRuns, RevokedRuns []world.RunUID
 	Barrier                uint64

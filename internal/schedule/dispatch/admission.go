@@ -119,6 +119,9 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	if startTime := endpoint.GetLimits().NextStartTime; startTime != previousStartTime {
 		run.dispatcher.scheduleDecision(now, startTime)
 	}
+	if end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED && call.isStartTimeKnown {
+		run.extendQueuedCalls(now, now-call.startTime, endpoint)
+	}
 	if needsHealthCheck {
 		run.dispatcher.nextHealthCheckTime = now
 	}

@@ -44,6 +44,8 @@ type Decisions struct {
 	IdleSaves []IdleSave
 	// The caller answers each of InputReads with SetKeptInput.
 	InputReads []InputRead
+	// Extensions are running calls whose timeout begins again.
+	Extensions []Assignment
 }
 
 // Assignment names a call and the worker that holds it.
@@ -203,7 +205,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.returned = dispatcher.pending
 	dispatcher.pending = Decisions{
 		spare.Starts[:0], spare.Confirms[:0], spare.Cancels[:0], spare.Pauses[:0], spare.LedgerSaves[:0],
-		spare.LostCalls[:0], spare.IdleSaves[:0], nil,
+		spare.LostCalls[:0], spare.IdleSaves[:0], nil, nil,
 	}
 	return &dispatcher.returned
 }

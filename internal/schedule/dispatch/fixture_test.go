@@ -21,6 +21,8 @@ type fixture struct {
 	now      time.Duration
 	// callCounts is what each worker would announce.
 	callCounts map[WorkerID]map[uint64]int64
+	// extensionTimes has the latest restart of each call's timeout.
+	extensionTimes map[CallID]time.Duration
 	// savedLedger is the latest of any run.
 	savedLedger      *pb.Ledger
 	isCatalogStalled bool
@@ -29,6 +31,7 @@ type fixture struct {
 // newFixture adds workers 1, 2, ... with the given slot counts.
 func newFixture(t *testing.T, slotCounts ...int32) *fixture {
 	fixture := &fixture{t: t, Dispatcher: New(1), now: time.Hour, callCounts: map[WorkerID]map[uint64]int64{}}
+	fixture.extensionTimes = map[CallID]time.Duration{}
 	for index, slotCount := range slotCounts {
 		fixture.addWorker(WorkerID(index+1), slotCount)
 	}
@@ -150,6 +153,9 @@ func (fixture *fixture) takeStarts(duration time.Duration) (starts []Start) {
 		}
 		fixture.Confirms = append(fixture.Confirms, decisions.Confirms...)
 		fixture.Cancels = append(fixture.Cancels, decisions.Cancels...)
+		for _, extended := range decisions.Extensions {
+			fixture.extensionTimes[extended.Call] = fixture.now
+		}
 		fixture.Pauses = append(fixture.Pauses, decisions.Pauses...)
 		fixture.InputReads = append(fixture.InputReads, decisions.InputReads...)
 		fixture.LedgerSaves = append(fixture.LedgerSaves, decisions.LedgerSaves...)

@@ -130,7 +130,8 @@ func TestAServerThatSlowsDownGetsFewRepeatedCalls(t *testing.T) {
 	service.serveCalls(20 * time.Second)
 	service.respond = service.respondInOrder(func() time.Duration { return time.Second })
 	successCount := service.serveCalls(10 * time.Minute)
-	require.Less(knownbug.ExpectFailure(t), service.counts[pb.Outcome_OUTCOME_FAILED], successCount/10, "timeouts")
+	require.Zero(t, service.counts[pb.Outcome_OUTCOME_FAILED], "timeouts")
+	require.Greater(t, successCount, 590)
 }
 
 func TestCallsOfADisconnectedWorkerCountTowardMaxConcurrentCalls(t *testing.T) {

@@ -38,12 +38,15 @@ type Endpoint struct {
 	pool   *workerPool
 	paths  map[*Worker]*path
 	// CallCount counts the calls that occupy a slot. RunningCount leaves out those that wait at their worker.
-	// The caller maintains these four.
+	// The caller maintains these six.
 	CallCount, RunningCount int
 	// DisconnectedCount counts the calls that may still run on workers without a session.
 	DisconnectedCount int
 	// ProgressTime is that of the latest success of a call that started within the window.
 	ProgressTime time.Duration
+	// QueueHeadTime is the start of the newest call that has succeeded slowly. No timeout of a later call is
+	// restarted before NextExtensionTime.
+	QueueHeadTime, NextExtensionTime time.Duration
 
 	awaitsLookup bool
 	controller   admission.Controller

@@ -118,6 +118,10 @@ func (outbox *outbox) addCancel(id dispatch.CallID) {
 	outbox.update(func() { outbox.controls.CanceledCallIds = append(outbox.controls.CanceledCallIds, uint64(id)) })
 }
 
+func (outbox *outbox) addExtension(id dispatch.CallID) {
+	outbox.update(func() { outbox.controls.ExtendedCallIds = append(outbox.controls.ExtendedCallIds, uint64(id)) })
+}
+
 func (outbox *outbox) addBroadcast(output *coordinator.Output) {
 	outbox.update(func() {
 		for _, uid := range output.EndedRuns {

@@ -122,6 +122,11 @@ func (driver *driver) sendToSessions(output *coordinator.Output) {
 			session.outbox.addCancel(cancel.Call)
 		}
 	}
+	for _, extension := range output.Extensions {
+		if session := driver.sessions[extension.Session]; session != nil {
+			session.outbox.addExtension(extension.Call)
+		}
+	}
 	if len(output.EndedRuns) > 0 || output.Barrier != 0 {
 		for _, session := range driver.sessions {
 			session.outbox.addBroadcast(output)

@@ -37,6 +37,11 @@ func (table *Table) ApplyControls(message *pb.CoordinatorMessage) {
 			table.abortCall(call)
 		}
 	}
+	for _, id := range message.GetExtendedCallIds() {
+		if call := table.calls[id]; call != nil && call.isRunning() && call.validity != validityAborted {
+			table.addAction(ActionExtend, call.Task)
+		}
+	}
 	if ended := message.GetEndedRunUids(); len(ended) > 0 {
 		table.abortCalls(func(call *call) bool { return slices.Contains(ended, uint64(call.Run)) })
 		for _, uid := range ended {

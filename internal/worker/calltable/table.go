@@ -105,6 +105,8 @@ const (
 	ActionCall
 	// ActionRelease aborts whatever runs for Task and frees its memory. It is issued at least once for each task.
 	ActionRelease
+	// ActionExtend restarts the timeout of Task's attempt.
+	ActionExtend
 	// ActionSave means that TakeRecords has records for Shard.
 	ActionSave
 	// ActionSendMessage means that TakeMessage has something new.

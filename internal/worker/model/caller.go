@@ -46,6 +46,8 @@ type Attempt struct {
 	PreviousError string
 	// Kind is the Outstep-Attempt-Kind header, which an ordinary call lacks.
 	Kind string
+	// Timeout, unless nil, is zero. It lets its owner extend the attempt.
+	Timeout *Timeout
 	// BeforeSend, unless nil, is called with Result.InputDigest before any connection is
 	// used. If it returns false, nothing is sent and the outcome is OUTCOME_CANCELED.
 	// If it returns true, its owner must call cancel: to abort the attempt, or when
@@ -158,7 +160,10 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 		}
 	})
 	startTime := time.Now()
-	ctx, cancel := context.WithDeadline(ctx, startTime.Add(caller.timeout))
+	if attempt.Timeout == nil {
+		attempt.Timeout = &Timeout{}
+	}
+	ctx, cancel := attempt.Timeout.startTimer(ctx, caller.timeout)
 	if attempt.BeforeSend == nil {
 		defer cancel()
 	} else if !attempt.BeforeSend(digest, cancel) {

@@ -52,7 +52,7 @@ func (caller *Caller) callCompletions(
 		attempt.runOnProcessor(func() { body, err = pending.EncodeRequest() })
 	}
 	if ctx.Err() != nil {
-		return Result{}, caller.classifyTransportError(ctx, target, ctx.Err(), false)
+		return Result{}, caller.classifyTransportError(ctx, target, context.Cause(ctx), false)
 	}
 	if err != nil {
 		message := "cannot build the prompt: " + err.Error()

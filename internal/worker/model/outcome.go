@@ -30,7 +30,7 @@ func (caller *Caller) classifyTransportError(
 	ctx context.Context, target *endpoint, err error, mayBeBilled bool,
 ) (failure *Error) {
 	switch {
-	case errors.Is(ctx.Err(), context.Canceled):
+	case isCanceled(ctx):
 		return newCanceledError(mayBeBilled)
 	case !mayBeBilled || isHandshakeRefused(err):
 		failure = caller.classifyConnectionError(target, err)
