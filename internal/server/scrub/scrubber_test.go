@@ -79,6 +79,7 @@ func (cluster *fakeCluster) runFor(duration time.Duration) {
 	cluster.mutex.Unlock()
 	defer cluster.mutex.Lock()
 	time.Sleep(duration)
+	synctest.Wait() // Timers that expire at the same instant run in any order.
 }
 
 func (cluster *fakeCluster) getRouting() *pb.Routing {
