@@ -6,10 +6,13 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
@@ -19,6 +22,9 @@ import (
 const submitFrameBytes = 1 << 20
 
 const inheritedIDsPerChunk = 1000
+
+// maxFrameInterval keeps an upload alive while a scan of messages waits or finds few. Both ends drop a silent upload.
+const maxFrameInterval = time.Second
 
 // SubmitRun creates a run or updates the settings of an existing one. agents is in id order.
 // It may remove only the limits that explicitKeys names.
@@ -62,10 +68,15 @@ func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Age
 	frame.InheritedIds = nil
 	frameBytes := proto.Size(frame)
 	var writeErr error
+	flushFrame := func() {
+		if writeErr == nil {
+			_, writeErr = protodelim.MarshalTo(body, frame)
+		}
+		frame, frameBytes = &pb.SubmitRequest{}, 0
+	}
 	reserveBytes := func(entry proto.Message) {
 		if frameBytes >= submitFrameBytes {
-			_, writeErr = protodelim.MarshalTo(body, frame)
-			frame, frameBytes = &pb.SubmitRequest{}, 0
+			flushFrame()
 		}
 		frameBytes += proto.Size(entry)
 	}
@@ -84,19 +95,41 @@ func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Age
 		}
 	}
 	if writeErr == nil && scanMessages != nil {
+		var mutex sync.Mutex // It guards the frame and writeErr.
+		stop := callPeriodically(maxFrameInterval, func() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			flushFrame()
+		})
 		err := scanMessages(func(message *pb.Message) error {
+			mutex.Lock()
+			defer mutex.Unlock()
 			reserveBytes(message)
 			frame.CarriedMessages = append(frame.CarriedMessages, message)
 			return writeErr
 		})
+		stop()
 		if err != nil && writeErr == nil { // The scan has made its own retries.
 			return permanentError{err}
 		}
 	}
-	if writeErr == nil {
-		_, writeErr = protodelim.MarshalTo(body, frame)
-	}
+	flushFrame()
 	return writeErr
+}
+
+// callPeriodically runs call in another goroutine. stop waits for a call in progress.
+func callPeriodically(interval time.Duration, call func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var caller sync.WaitGroup
+	caller.Go(func() {
+		for contexts.Sleep(ctx, interval) {
+			call()
+		}
+	})
+	return func() {
+		cancel()
+		caller.Wait()
+	}
 }
 
 func encodeAgent(spec *pb.RunSpec, agent *world.Agent, agents world.SortedAgents) (_ *pb.InitialAgent, err error) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -36,4 +37,28 @@ func TestMessagesAreUploadedDuringTheirScanAndAFailedScanAbortsTheBody(t *testin
 	require.ErrorIs(t, err, errScan)
 	require.Len(t, (<-firstFrame).GetCarriedMessages(), submitFrameBytes/world.MaxMessageBodyBytes)
 	require.ErrorIs(t, <-bodyErrors, io.ErrUnexpectedEOF)
+}
+
+func TestUploadContinuesWhileTheScanOfMessagesIsSilent(t *testing.T) {
+	t.Parallel()
+	hasTwoFrames, errScan := make(chan struct{}), errors.New("the scan failed")
+	client := newTestClient(t, func(_ http.ResponseWriter, request *http.Request) {
+		body, frame := bufio.NewReader(request.Body), new(pb.SubmitRequest)
+		for count := 1; protodelim.UnmarshalFrom(body, frame) == nil; count++ {
+			if count == 2 {
+				close(hasTwoFrames)
+			}
+		}
+	})
+	client.inactivityTimeout = time.Minute
+	_, err := client.SubmitRunWithMessages(t.Context(), "fork", &pb.SubmitRequest{}, nil,
+		func(func(*pb.Message) error) error {
+			select {
+			case <-hasTwoFrames:
+				return errScan
+			case <-time.After(30 * time.Second):
+				return errors.New("the server received no second frame")
+			}
+		})
+	require.ErrorIs(t, err, errScan)
 }
