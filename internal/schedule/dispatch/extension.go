@@ -33,7 +33,7 @@ func (run *Run) extendQueuedCalls(now, latency time.Duration, endpoint *routing.
 		for _, queued := range worker.calls {
 			// A draining worker must be able to exit within the timeout.
 			if queued.endpoint == endpoint && queued.state == callRunning && worker.state == sessionActive &&
-				now-queued.startTime >= queued.run.timeout/extensionsPerTimeout &&
+				2*(now-queued.startTime) >= queued.run.timeout &&
 				endpoint.QueueHeadTime <= queued.startTime+queued.run.timeout/reorderingsPerTimeout {
 				pending.Extensions = append(pending.Extensions, queued.getAssignment())
 			}
