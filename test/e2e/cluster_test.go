@@ -65,6 +65,13 @@ func getSharedCluster(t *testing.T, shardCount int) *cluster {
 	return shared
 }
 
+// startClusterForLargeRecords is for a test that would delay the requests of others on a shared cluster.
+func startClusterForLargeRecords(t *testing.T) *cluster {
+	started := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 2, SlotCount: 64})
+	forbidRestarts(t, slices.Concat(started.Servers, started.Workers))
+	return started
+}
+
 // forbidRestarts fails the test if a process has crashed by its end.
 func forbidRestarts(t *testing.T, processes []*localcluster.Process) {
 	for _, process := range processes {

@@ -3,13 +3,11 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/cli/localcluster"
 	"outstep/internal/world"
 	"outstep/test/fixtures/longtest"
 )
@@ -59,10 +57,7 @@ func TestTheLargestRecordIsExportedForkedAndRestored(t *testing.T) {
 	path := model.writeScenario(t, 3, agentLines...)
 	addSettings(t, path, "lookahead: 2", "counter_names: ["+joinElements(world.MaxCounterCount, quoteName)+"]")
 	setWorld := fmt.Sprintf("--set=world={width: %[1]d, height: %[1]d}", world.MaxCoordinate)
-	// The record is costly enough to delay the requests of other tests on a shared cluster.
-	config := localcluster.Config{ShardCount: 3, WorkerCount: 2, SlotCount: 64}
-	origin := startCluster(t, config).submitRun(t, path, setWorld)
-	forbidRestarts(t, slices.Concat(origin.cluster.Servers, origin.cluster.Workers))
+	origin := startClusterForLargeRecords(t).submitRun(t, path, setWorld)
 	export := origin.waitAndExport()
 	record := fmt.Sprintf(`{"id":%s,"step":1,"x":0,"y":0,%s}`, quoteID(0), members)
 	require.True(t, strings.Contains(export, record), "the export lacks the record")

@@ -15,8 +15,9 @@ import (
 const (
 	// maxMessageReadCount bounds the concurrent calls of MergeMessages, each of which may hold 4 MiB for each shard.
 	maxMessageReadCount = 16
-	// maxCursorsPerRead bounds the seeks of one request to a shard.
-	maxCursorsPerRead = 1024
+	// maxCursorsPerRead bounds the work of one request to a shard, which must stay far below unavailableTimeout: a
+	// replica cannot cancel it, and the next attempt starts again.
+	maxCursorsPerRead = 256
 )
 
 // MergeMessages is ShardService.ReadMessages over all shards, and sets each sender's id. The request's generation ties
