@@ -243,7 +243,7 @@ func (sweep *sweep) checkRecords(ctx context.Context) error {
 	for _, run := range sweep.runs {
 		recordCount += len(run.Scenario.Agents) * int(run.Scenario.Spec.Steps+1)
 		group.Go(func() error {
-			if _, err := bench.CheckRecords(ctx, run); err != nil {
+			if err := bench.CheckRecords(ctx, run); err != nil {
 				return fmt.Errorf("run %s: %w", run.RunName, err)
 			}
 			return nil

@@ -63,6 +63,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		ServerCount: config.ServerCount, ShardCount: config.ShardCount, ReplicaCount: config.ReplicaCount,
 		WorkerCount: config.WorkerCount, SlotCount: config.SlotCount,
 		progressTracker: baseline.NewProgressTracker(int(spec.AgentCount)),
+		slots:           newSlotTracker(config.SlotCount, int(spec.AgentCount)*int(spec.Steps)),
 	}
 	if report.Backend.HasGPU() {
 		report.Notice = backend.GPUNotice

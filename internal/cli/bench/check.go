@@ -21,16 +21,20 @@ const maxScanBytes = 1 << 30
 // CheckRecords compares the initial records with the scenario, and every other
 // record with the town's response to the lockstep input built from the step
 // before it. By induction, the whole run then equals a lockstep run.
-func CheckRecords(ctx context.Context, config Config) (idleStepCount int64, err error) {
+func CheckRecords(ctx context.Context, config Config) error {
+	return visitCheckedRecords(ctx, config, func(*world.Record) {})
+}
+
+func visitCheckedRecords(ctx context.Context, config Config, visit func(*world.Record)) error {
 	reference, err := stub.NewReference(config.RunName, config.Scenario.Spec)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	agents, lastStep := config.Scenario.Agents, world.Step(config.Scenario.Spec.Steps)
 	ids := lockstep.ListIDs(agents)
 	verifier := lockstep.NewVerifier(reference, ids)
 	err = config.Target.ScanSteps(ctx, api.Selection{LastStep: lastStep}, func(record *world.Record) error {
-		idleStepCount += int64(record.IdleStepCount)
+		visit(record)
 		if err := verifier.AddRecord(ctx, record); err != nil || record.Step > 0 {
 			return err
 		}
@@ -50,15 +54,19 @@ func CheckRecords(ctx context.Context, config Config) (idleStepCount int64, err 
 		return nil
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return idleStepCount, verifier.Finish(lastStep)
+	return verifier.Finish(lastStep)
 }
 
 // measureScans times CheckRecords, an export and a verification.
 func measureScans(ctx context.Context, config Config, report *Report) error {
 	startTime := time.Now()
-	idleStepCount, err := CheckRecords(ctx, config)
+	var idleStepCount int64
+	err := visitCheckedRecords(ctx, config, func(record *world.Record) {
+		idleStepCount += int64(record.IdleStepCount)
+		report.slots.addLatency(record.Latency)
+	})
 	if err != nil {
 		return err
 	}
@@ -68,6 +76,7 @@ func measureScans(ctx context.Context, config Config, report *Report) error {
 	}
 	report.CheckedRecordCount = int64(report.AgentCount * (report.StepCount + 1))
 	report.CheckSeconds = time.Since(startTime).Seconds()
+	report.SlotTime, report.CallLatency = report.slots.computeSlotTime(), summarizeSamples(report.slots.latencies)
 	reference, err := stub.NewReference(config.RunName, config.Scenario.Spec)
 	if err != nil {
 		return err

@@ -92,6 +92,7 @@ func waitForCompletion(ctx context.Context, target Target, report *Report, minSt
 		answerTime = time.Now()
 		minStep.Store(int32(status.MinStep))
 		tracker.addSample(answerTime.Sub(startTime).Seconds(), status.SavedSteps)
+		report.slots.addStatus(tracker.sampleSeconds, status.Activity)
 		report.progressTracker.AddSample(tracker.sampleSeconds, status.SavedSteps, status.IdleSteps,
 			int(status.MinStep))
 		if count := len(tracker.rates); count > len(report.TenthRates) {

@@ -63,6 +63,9 @@ type Report struct {
 	baseline.Progress
 	progressTracker *baseline.ProgressTracker
 
+	SlotTime SlotTime `json:"slot_time"`
+	slots    slotTracker
+
 	IdleStepCount int64 `json:"idle_steps"`
 	// CallCount excludes the rejected calls.
 	CallCount int64 `json:"calls"`
@@ -72,6 +75,7 @@ type Report struct {
 	backend.Counters
 
 	Resources       []ResourceUsage `json:"resources"`
+	CallLatency     Distribution    `json:"call_latency,omitzero"`
 	DispatchLatency Distribution    `json:"dispatch_latency,omitzero"`
 	ReadLatency     Distribution    `json:"point_read_latency,omitzero"`
 	SnapshotLatency Distribution    `json:"snapshot_latency,omitzero"`
@@ -154,6 +158,10 @@ func (report *Report) WriteText(output io.Writer) error {
 		report.ServerCount, report.ShardCount, report.ReplicaCount, report.WorkerCount, report.SlotCount)
 	writeRow("wall time", "%.2f s, after %.2f s to submit", report.WallSeconds, report.SubmitSeconds)
 	writeRow("saved steps/s", "%.0f; by tenth %.0f", report.StepsPerSecond, report.TenthRates)
+	slots := &report.SlotTime
+	writeRow("slot time", "%.1f%% in calls; waiting: %.1f%% for dependencies, %.1f%% for limits; %.1f%% other",
+		100*slots.CallShare, 100*slots.DependencyShare, 100*slots.LimitShare, 100*slots.OtherShare)
+	writeRow("slots finished", "half at %.2f s, 90%% at %.2f s", slots.HalfFinishedSeconds, slots.NinetyFinishedSeconds)
 	if report.hasBaselines() {
 		writeRow("lower bound (computed)", "%.2f s; critical path %.2f s",
 			report.LowerBoundSeconds, report.CriticalPathSeconds)
@@ -196,6 +204,7 @@ func (report *Report) WriteText(output io.Writer) error {
 			usage.CPUSeconds/report.WallSeconds, usage.MaxCPUSeconds/report.WallSeconds,
 			humanize.IBytes(usage.MaxResidentBytes))
 	}
+	writeDistribution("call", report.CallLatency)
 	writeDistribution("unblocked to call started", report.DispatchLatency)
 	writeDistribution("point read", report.ReadLatency)
 	writeDistribution("snapshot", report.SnapshotLatency)
