@@ -1,6 +1,6 @@
 # CONTRIBUTING.md describes these tasks.
 .PHONY: build test test-long test-python race lint lint-python generate check-generated alerts llama faults \
-	fault-binaries simulate planted-bugs worker-memory
+	fault-binaries simulate planted-bugs worker-memory test-real-time test-virtual-time race-real-time race-virtual-time
 
 SEED_COUNT ?= 100000
 
@@ -21,11 +21,36 @@ test-python:
 # "make lint" allows no goroutine in these packages or their tests, so the race detector could find nothing there.
 SEQUENTIAL_PACKAGES = $(addprefix internal/schedule/,admission budget catalog dispatch numeric order routing)
 
-# -short only lowers the number of seeds and cases. The fault cases run separately built binaries,
-# in which the detector would see nothing. The longest packages, which are under test/, start first.
-race:
-	OUTSTEP_LONG_TESTS=1 go test -race -short -vet=off -timeout 30m -skip TestSelectedFaults \
-		$$(go list ./test/... ./internal/storage/... ./... | grep -vx $(addprefix -e outstep/,$(SEQUENTIAL_PACKAGES)))
+# No test of these packages waits for a real timeout, so .ci/run gives them only idle cores.
+VIRTUAL_TIME_PACKAGES = ./internal/schedule/... ./internal/world/... ./internal/cli/scenario ./internal/server/backup \
+	$(addprefix ./internal/analysis/,backend baseline lockstep planner workload) \
+	./internal/storage/consensus ./internal/storage/placement ./test/admission ./test/simulation
+# list_packages prints the packages of its first argument that are not in its second.
+list_packages = $$(go list $(1) | grep -vxF "$$(go list $(2))")
+# The longest packages start first.
+REAL_TIME_PACKAGES = $(call list_packages,./test/e2e ./test/knownbugs ./internal/storage/... ./test/... ./..., \
+	$(VIRTUAL_TIME_PACKAGES))
+SEED_TESTS = 'TestSeeds|ServiceVersions'
+
+# These two and "make simulate" together run what "make test-long" does.
+test-real-time:
+	OUTSTEP_LONG_TESTS=1 go test -timeout 30m $(REAL_TIME_PACKAGES)
+
+test-virtual-time:
+	OUTSTEP_LONG_TESTS=1 go test -timeout 1h -skip $(SEED_TESTS) $(VIRTUAL_TIME_PACKAGES)
+
+# -short only lowers the number of seeds and cases.
+RACE_TEST = OUTSTEP_LONG_TESTS=1 go test -race -short -vet=off -timeout 1h
+race: race-real-time race-virtual-time
+
+# The fault cases run separately built binaries, in which the detector would see nothing.
+race-real-time:
+	$(RACE_TEST) -skip TestSelectedFaults $(REAL_TIME_PACKAGES)
+
+# A simulation has one goroutine. Concurrent seeds of each kind reveal any state that simulations share.
+race-virtual-time:
+	$(RACE_TEST) $(call list_packages,$(VIRTUAL_TIME_PACKAGES),./test/simulation $(addprefix ./,$(SEQUENTIAL_PACKAGES)))
+	$(RACE_TEST) ./test/simulation -run TestSeeds
 
 # No linter of golangci-lint can forbid the go statement.
 lint:
@@ -55,9 +80,10 @@ llama:
 
 # A case is up to six servers with their workers and proxies, and gets two cores.
 # The matrix takes about 13 minutes on 32 cores. The timeout leaves room for builds and slow disks.
+# Without a package argument, go test prints each failure at once.
 # TestSelectedFaults belongs to "make test-long". Its cases would run before the matrix, on a few cores.
 faults:
-	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -skip TestSelectedFaults \
+	OUTSTEP_FAULTS=full go test -C test/faults -count 1 -skip TestSelectedFaults \
 		-timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
 
 # With OUTSTEP_FAULTS_BINARIES, "make faults" then builds nothing.
@@ -65,7 +91,7 @@ fault-binaries:
 	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -run TestBinariesBuild -timeout 0
 
 simulate:
-	OUTSTEP_LONG_TESTS=1 go test ./test/simulation -run 'TestSeeds|ServiceVersions' -timeout 0 -keep-going \
+	OUTSTEP_LONG_TESTS=1 go test ./test/simulation -run $(SEED_TESTS) -timeout 0 -keep-going \
 		-seed-count $(SEED_COUNT) -idle-seed-count $(SEED_COUNT) -membership-seed-count $(SEED_COUNT) \
 		-region-seed-count $(SEED_COUNT) -disk-seed-count $(SEED_COUNT) -remote-seed-count $(SEED_COUNT) \
 		-volume-seed-count $(SEED_COUNT) -path-seed-count 200 -report-seed-count 200 -skip-seed-count 100 \

@@ -251,6 +251,8 @@ func createDirectory(t testing.TB) string {
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("logs and data directories: %s", directory)
+			// A subtest's own output appears only after the last case of its test.
+			fmt.Printf("FAIL: %s; its logs are in %s\n", t.Name(), directory)
 		} else {
 			require.NoError(t, os.RemoveAll(directory))
 		}
