@@ -98,7 +98,7 @@ simulate:
 		-version-seed-count 100
 
 planted-bugs:
-	OUTSTEP_LONG_TESTS=1 go test ./test/simulation -run Planted -plant-bugs -count 1 -timeout 0
+	OUTSTEP_LONG_TESTS=1 go test -C test/simulation -run Planted -plant-bugs -count 1 -timeout 0
 
 worker-memory:
 	go test ./test/memory -bench . -benchtime 1x -timeout 0

@@ -399,6 +399,8 @@ func (h *harness) requirePromises() *history.Report {
 	h.t.Log(report)
 	require.NoError(h.t, err)
 	require.Empty(h.t, report.ViolationCounts)
+	cluster.ReportThinMargin(h.t, "the longest stall", report.LongestStall, maxStall)
+	cluster.ReportThinMargin(h.t, "the longest saving pause", report.LongestSavingPause, h.maxSavingPause)
 	require.Positive(h.t,
 		min(report.RecordCount, report.ServedRecordCount, report.SnapshotCount, report.QuiescentStatusCount),
 		"a checker had no input")

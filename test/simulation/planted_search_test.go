@@ -55,6 +55,16 @@ func (a attempt) listArguments(bugName string) []string {
 	}
 }
 
+// listAttempts leaves the scenarios for last if a seed has caught the bug before, since they take minutes.
+func listAttempts(hint attempt) []attempt {
+	firstSeeds, scenarios := attempt{SeedIndex: 1, seedCount: initialSeedCount}, attempt{Test: "."}
+	otherSeeds := attempt{SeedIndex: 1 + initialSeedCount, seedCount: maxSeedCount}
+	if hint.SeedIndex > 0 {
+		return []attempt{hint, firstSeeds, otherSeeds, scenarios}
+	}
+	return []attempt{hint, firstSeeds, scenarios, otherSeeds}
+}
+
 func buildViolationPattern(violation string) *regexp.Regexp {
 	return regexp.MustCompile(`(?:index (\d+): )?seed \d+ at \S+: ` + violation + ".*")
 }
@@ -70,13 +80,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		})
 	}
 	for _, bug := range plantedBugs {
-		attempts := []attempt{
-			hints[bug.name], {SeedIndex: 1, seedCount: initialSeedCount}, {Test: "."},
-			{SeedIndex: 1 + initialSeedCount, seedCount: maxSeedCount},
-		}
+		attempts := listAttempts(hints[bug.name])
 		t.Run(bug.name, func(t *testing.T) {
 			binaryPath := compileSimulation(t, plantBug(t, bug.file, bug.original, bug.replacement))
 			hint := searchViolation(t, binaryPath, bug.name, buildViolationPattern(bug.violation), attempts)
+			if hint != attempts[0] {
+				fmt.Printf("NOTICE: the hint of %q was stale; -update-hints saves %+v\n", bug.name, hint)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			hints[bug.name] = hint

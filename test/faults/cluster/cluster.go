@@ -279,10 +279,19 @@ func (cluster *Cluster) StartStub(timeScale float64) string {
 // WaitUntil polls condition for at most WaitTimeout.
 func (cluster *Cluster) WaitUntil(description string, condition func() bool) {
 	cluster.t.Helper()
-	for deadline := time.Now().Add(WaitTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	start := time.Now()
+	for ; !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > WaitTimeout {
 			cluster.t.Fatalf("timed out after %v waiting until %s", WaitTimeout, description)
 		}
+	}
+	ReportThinMargin(cluster.t, "the wait until "+description, time.Since(start), WaitTimeout)
+}
+
+// ReportThinMargin names a case that is close to failing. CI prints such lines even if every case passes.
+func ReportThinMargin(t testing.TB, description string, duration, limit time.Duration) {
+	if limit > 0 && duration > limit*2/3 {
+		fmt.Printf("NOTICE: %s: %s took %v of %v\n", t.Name(), description, duration.Round(time.Millisecond), limit)
 	}
 }
 
