@@ -591,9 +591,11 @@ type ReplicaStatus struct {
 	Challenge uint64 `protobuf:"fixed64,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Echo      uint64 `protobuf:"fixed64,3,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The sender needs the recipient's statuses.
-	IsRecipientRequired bool   `protobuf:"varint,4,opt,name=is_recipient_required,json=isRecipientRequired,proto3" json:"is_recipient_required,omitempty"`
-	Term                uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	IsLeader            bool   `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	IsRecipientRequired bool `protobuf:"varint,4,opt,name=is_recipient_required,json=isRecipientRequired,proto3" json:"is_recipient_required,omitempty"`
+	// The sender has recently received a status of the recipient.
+	IsRecipientLive bool   `protobuf:"varint,120,opt,name=is_recipient_live,json=isRecipientLive,proto3" json:"is_recipient_live,omitempty"`
+	Term            uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	IsLeader        bool   `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The last entry, durable or not.
 	LastTerm    uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex   uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
@@ -697,6 +699,13 @@ func (x *ReplicaStatus) GetEcho() uint64 {
 func (x *ReplicaStatus) GetIsRecipientRequired() bool {
 	if x != nil {
 		return x.IsRecipientRequired
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsRecipientLive() bool {
+	if x != nil {
+		return x.IsRecipientLive
 	}
 	return false
 }
@@ -1041,7 +1050,9 @@ type RetiredID struct {
 	// 0 stands for the node id, in a log of data directory 2.
 	RaftId uint64 `protobuf:"fixed64,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	// The last ReplicaState.sequence that the log has from that id.
-	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The log was copied after it had that id, so its original may have later entries.
+	IsCopied      bool `protobuf:"varint,120,opt,name=is_copied,json=isCopied,proto3" json:"is_copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1099,13 @@ func (x *RetiredID) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *RetiredID) GetIsCopied() bool {
+	if x != nil {
+		return x.IsCopied
+	}
+	return false
 }
 
 // PeerWatermark is the evidence by which a peer's rollback is detected.
@@ -1649,12 +1667,13 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x94\t\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc0\t\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x122\n" +
-	"\x15is_recipient_required\x18\x04 \x01(\bR\x13isRecipientRequired\x12\x12\n" +
+	"\x15is_recipient_required\x18\x04 \x01(\bR\x13isRecipientRequired\x12*\n" +
+	"\x11is_recipient_live\x18x \x01(\bR\x0fisRecipientLive\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1709,10 +1728,11 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\vretired_ids\x18\x10 \x03(\v2\x15.outstep.v1.RetiredIDR\n" +
 	"retiredIds\x12&\n" +
 	"\x0flegacy_is_voter\x18\x06 \x01(\bR\rlegacyIsVoter\x12<\n" +
-	"\flegacy_peers\x18\b \x03(\v2\x19.outstep.v1.PeerWatermarkR\vlegacyPeersJ\x04\b\x0f\x10\x10\"@\n" +
+	"\flegacy_peers\x18\b \x03(\v2\x19.outstep.v1.PeerWatermarkR\vlegacyPeersJ\x04\b\x0f\x10\x10\"]\n" +
 	"\tRetiredID\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"X\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
+	"\tis_copied\x18x \x01(\bR\bisCopied\"X\n" +
 	"\rPeerWatermark\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1a\n" +

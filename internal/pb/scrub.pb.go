@@ -157,7 +157,9 @@ type DigestReport struct {
 	// Some of its keys have no digest yet.
 	IsIncomplete bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The result of the last Command.sum_digests, once it is computed.
-	Sum           *DigestSum `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	Sum *DigestSum `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	// As in DigestMigration.
+	HasMajority   bool `protobuf:"varint,120,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *DigestReport) GetSum() *DigestSum {
 		return x.Sum
 	}
 	return nil
+}
+
+func (x *DigestReport) GetHasMajority() bool {
+	if x != nil {
+		return x.HasMajority
+	}
+	return false
 }
 
 // ScrubTask is an endless series of passes.
@@ -380,11 +389,12 @@ const file_outstep_v1_scrub_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x18.outstep.v1.DigestReportR\x05value:\x028\x01\x1a<\n" +
 	"\x0eConflictsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x7f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xa2\x01\n" +
 	"\fDigestReport\x12!\n" +
 	"\fis_migrating\x18\x01 \x01(\bR\visMigrating\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12'\n" +
-	"\x03sum\x18\x03 \x01(\v2\x15.outstep.v1.DigestSumR\x03sum\"{\n" +
+	"\x03sum\x18\x03 \x01(\v2\x15.outstep.v1.DigestSumR\x03sum\x12!\n" +
+	"\fhas_majority\x18x \x01(\bR\vhasMajority\"{\n" +
 	"\tScrubTask\x12/\n" +
 	"\acurrent\x18\x02 \x01(\v2\x15.outstep.v1.ScrubPassR\acurrent\x121\n" +
 	"\bprevious\x18\x03 \x01(\v2\x15.outstep.v1.ScrubPassR\bpreviousJ\x04\b\x01\x10\x02J\x04\b\x04\x10\a\"\x8c\x02\n" +

@@ -111,7 +111,9 @@ func (x *StoreHeader) GetDigestMigration() *DigestMigration {
 type DigestMigration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lowest key that has no digest yet.
-	Cursor        []byte `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// A majority of the voters had the same digests as this replica.
+	HasMajority   bool `protobuf:"varint,120,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *DigestMigration) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *DigestMigration) GetHasMajority() bool {
+	if x != nil {
+		return x.HasMajority
+	}
+	return false
 }
 
 // StoredRun is written with every batch that modifies the run.
@@ -317,9 +326,10 @@ const file_outstep_v1_store_proto_rawDesc = "" +
 	"shardCount\x12#\n" +
 	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\x12F\n" +
-	"\x10digest_migration\x18\x06 \x01(\v2\x1b.outstep.v1.DigestMigrationR\x0fdigestMigration\")\n" +
+	"\x10digest_migration\x18\x06 \x01(\v2\x1b.outstep.v1.DigestMigrationR\x0fdigestMigration\"L\n" +
 	"\x0fDigestMigration\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"\xc8\x02\n" +
+	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12!\n" +
+	"\fhas_majority\x18x \x01(\bR\vhasMajority\"\xc8\x02\n" +
 	"\tStoredRun\x125\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x15.outstep.v1.CreateRunR\n" +
