@@ -60,6 +60,8 @@ type load struct {
 	hasNewProgress bool
 	// keepsHistories is set once an earlier load has seen a follows.
 	keepsHistories bool
+	// failureCount counts the failed loads that directly precede this one. Its reads of the lineages back off by that.
+	failureCount int
 	// reloadCause is set while the run is in Core.reloadingRuns.
 	reloadCause error
 
@@ -76,8 +78,13 @@ func (core *Core) drawGeneration(minStep world.Step) *pb.Generation {
 }
 
 // startLoad replaces the run's load, which must not have reached phaseLoaded.
-func (core *Core) startLoad(run *activeRun) {
-	next := &load{spec: run.description.GetSpec(), feeds: make([]feed, core.shardCount)}
+func (core *Core) startLoad(run *activeRun) { core.startLoadAfter(run, 0) }
+
+// retryLoad is startLoad for a load that has failed.
+func (core *Core) retryLoad(run *activeRun) { core.startLoadAfter(run, run.load.failureCount+1) }
+
+func (core *Core) startLoadAfter(run *activeRun, failureCount int) {
+	next := &load{spec: run.description.GetSpec(), feeds: make([]feed, core.shardCount), failureCount: failureCount}
 	if run.load != nil {
 		core.endLoad(run.load)
 		next.keepsHistories = run.load.keepsHistories
@@ -120,7 +127,7 @@ func (core *Core) endLoad(ended *load) {
 func (core *Core) readIDs(run *activeRun) {
 	core.repeatUntilAnswered(run.load, Operation{Kind: ReadIDs, Run: run.uid}, func(result OperationEnded) {
 		if result.Err != nil {
-			core.startLoad(run)
+			core.retryLoad(run)
 			return
 		}
 		run.load.ids = result.IDs
@@ -179,7 +186,7 @@ func (core *Core) requestMirror(run *activeRun) {
 			core.refuseFailedRun(run, describePanic(failure))
 		} else if result.Err != nil {
 			load.keepsHistories = load.keepsHistories || errors.Is(result.Err, errFollowedStateDiscarded)
-			core.startLoad(run)
+			core.retryLoad(run)
 		} else {
 			core.finishLoad(run, result.Mirror)
 		}

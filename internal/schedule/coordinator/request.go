@@ -127,6 +127,9 @@ func (core *Core) readLineages(owner *load, uid world.RunUID, onRead func(shards
 	countDown := newCountdown(len(shards), func() { onRead(shards) })
 	for shard := range shards {
 		request := Operation{Kind: ReadLineage, Shard: shard, Run: uid}
+		if owner != nil {
+			request.FailureCount = owner.failureCount
+		}
 		core.repeatUntilAnswered(owner, request, func(result OperationEnded) {
 			shards[shard] = result.Progress
 			countDown()
