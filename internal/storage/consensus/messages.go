@@ -47,7 +47,7 @@ func (c *Core) describeReplica() *pb.ReplicaStatus {
 		Configuration: self.getCommittedConfiguration(), DesiredNodes: self.placement.Nodes,
 		StorageDelayNanoseconds: int64(c.handover.storageDelay),
 		WasSlow:                 c.handover.wasSlow(), IsDraining: self.isDraining,
-		MayCampaign: c.election.mayCampaign() && c.sessions.hasLiveQuorum(self.configuration), IsRelay: c.isRelay(),
+		MayCampaign: c.election.mayCampaign() && c.sessions.hasMutualQuorum(self.configuration), IsRelay: c.isRelay(),
 		IsDiskHung: self.diskState != DiskHealthy, IsSuspended: self.isSuspended,
 		IsDamaged: self.isDamaged || self.isStateLost, IsVerified: c.reconfigurer.hasVerifiedFiles(),
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestLeaderDoesNotHandOverToAPreferredReplicaThatNoQuorumHears(t *testing.T) {
@@ -17,5 +16,5 @@ func TestLeaderDoesNotHandOverToAPreferredReplicaThatNoQuorumHears(t *testing.T)
 	group.isDropped = func(message *pb.ReplicaMessage) bool { return message.From == 2 && message.To > 2 }
 	group.setPlacement(Placement{Nodes: []uint64{2, 1, 3, 4, 5}})
 	hasSteppedDown := group.runUntil(3*rebalanceTimeoutTicks, func() bool { return !group.replicas[1].isLeading() })
-	require.False(knownbug.ExpectFailure(t), hasSteppedDown)
+	require.False(t, hasSteppedDown)
 }

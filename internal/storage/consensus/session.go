@@ -150,6 +150,14 @@ func (t *sessionTable) hasLiveQuorum(configuration *pb.ShardConfiguration) bool 
 	})
 }
 
+// hasMutualQuorum is hasLiveQuorum for the peers that also hear this replica, as its voters must.
+func (t *sessionTable) hasMutualQuorum(configuration *pb.ShardConfiguration) bool {
+	return hasQuorum(configuration, func(voter *pb.ShardMember) bool {
+		peer := t.findByRaftID(voter.RaftId)
+		return voter.RaftId == t.self.raftID || t.isLive(peer) && peer.status.IsRecipientLive
+	})
+}
+
 // getReplicatedIndex returns the index up to which no required peer needs the log.
 func (t *sessionTable) getReplicatedIndex() uint64 {
 	index := uint64(math.MaxUint64)
@@ -238,7 +246,7 @@ func (t *sessionTable) sendStatuses(describeReplica func() *pb.ReplicaStatus) {
 		envelope, status := t.makeEnvelope(peer), describeReplica()
 		status.Serial, status.Challenge, status.Echo = t.statusSerial, peer.challenge, peer.echo
 		status.BaseSequence, status.Admission = t.baseSequence, peer.admission
-		status.IsRecipientRequired, envelope.Status = peer.isRequired, status
+		status.IsRecipientRequired, status.IsRecipientLive, envelope.Status = peer.isRequired, t.isLive(peer), status
 		t.send(envelope)
 	}
 }
