@@ -221,7 +221,7 @@ var plantedCoreBugs = []plantedBug{
 	},
 	{
 		"recovery: no command is needed", "storage/consensus/majority.go",
-		"case !hasQuorum(newest, q.hasLog):", "case false:", "lost majority",
+		`case missingLogs != "":`, "case false:", "lost majority",
 	},
 	{
 		"recovery: a copy is a lost log", "storage/raftlog/raftlog.go",

@@ -85,7 +85,12 @@ const missingVolumesName = "missing volumes"
 
 // unmountVolumes restarts so many servers on empty directories that no shard has a majority, and later on their own.
 // The other servers may lag by any amount, and nothing may be committed or lost meanwhile.
-func (s *Simulation) unmountVolumes(*server) bool {
+func (s *Simulation) unmountVolumes(*server) bool { return s.replaceVolumes(false) }
+
+// unmountVolumesBesideAnOldCopy starts one of those servers on an older copy instead.
+func (s *Simulation) unmountVolumesBesideAnOldCopy(*server) bool { return s.replaceVolumes(true) }
+
+func (s *Simulation) replaceVolumes(hasOldCopy bool) bool {
 	survivors := s.drawSurvivors()
 	if !s.haveAllShardsLeaders() || !s.haveIntactVoters(hasQuorum) || !s.knowAllShards(survivors) {
 		return false
@@ -96,11 +101,21 @@ func (s *Simulation) unmountVolumes(*server) bool {
 			s.crashServer(survivor, true)
 		}
 	}
+	var copied *server
+	var oldCopy disk
+	if hasOldCopy {
+		copied = drawElement(s, s.listOtherServers(survivors...))
+		oldCopy = copied.disk.copySynced()
+	}
 	s.runFor(s.drawLogDuration(time.Millisecond, time.Second))
 	victims, volumes := s.listOtherServers(survivors...), map[uint64]disk{}
 	for _, victim := range victims {
 		s.crashServer(victim, s.drawBool(0.5))
 		volumes[victim.id], victim.disk = victim.disk, s.newDisk()
+		if victim == copied {
+			victim.disk = oldCopy
+			s.markAsCopy(victim)
+		}
 	}
 	s.heal()
 	for range 1 + s.random.IntN(3) {

@@ -12,13 +12,17 @@ import (
 
 var volumeSeedCount = flag.Uint64("volume-seed-count", 20, "the number of seeds with missing volumes")
 
-// runVolumeSeed alternates between fixed clusters and those whose members change.
+// runVolumeSeed alternates between fixed clusters and those whose members change. Half of each have an old copy.
 func runVolumeSeed(index uint64) (Result, error) {
 	seed, others := index, faults
 	if index%2 == 0 {
 		seed, others = firstMembershipSeed+index, membershipFaults
 	}
-	unmounts := slices.Repeat([]fault{{missingVolumesName, (*Simulation).unmountVolumes}}, len(others)/2)
+	unmount := (*Simulation).unmountVolumes
+	if index%4 >= 2 {
+		unmount = (*Simulation).unmountVolumesBesideAnOldCopy
+	}
+	unmounts := slices.Repeat([]fault{{missingVolumesName, unmount}}, len(others)/2)
 	return runScript(seed, getLog(), func(s *Simulation) {
 		s.injectFaults(membershipFaultDuration, slices.Concat(others, unmounts), s.interruptElection)
 	})

@@ -56,6 +56,7 @@ func fetchBeforeQuorumRecovery(t *testing.T, isStateLost bool) (*scriptedGroup, 
 	group.isDropped = func(message *pb.ReplicaMessage) bool { return message.To == 3 && message.Raft != nil }
 	group.restartAsCopy(1, olderDisk)
 	group.startEmpty(2)
+	group.acceptLoss(1)
 	require.True(t, group.commitEntry())
 	follower.HandleFetched(checkpoint)
 	return group, checkpoint

@@ -12,9 +12,11 @@ import (
 // voters still have their logs, by the argument for an election. Otherwise the missing logs may have later entries, and
 // may return, so only an operator can give them up.
 //
-// A Raft id does not tell who has a voter's log, because a moved directory and an interrupted quorum recovery retire
-// it. So a log lists its retired ids, and drops them when it finds that it has lost a write. A copy cannot tell that it
-// is old, but a peer's watermark or a worker's commit may.
+// A Raft id does not tell who has a voter's log, because a copy and an interrupted quorum recovery retire it. So a log
+// lists its retired ids, and drops them when it finds that it has lost a write.
+//
+// A copy is a moved directory or an older one, and only the logs that saw its later entries can tell which. So copies
+// count only while no voter's log is missing. An entry is then lost only if a majority have returned to older copies.
 
 // maxRetiredCount bounds the retired ids that the committed configuration does not list.
 const maxRetiredCount = 32
@@ -40,18 +42,54 @@ func (r *localReplica) dropUnlistedIDs() {
 	r.retiredIDs = kept
 }
 
-// hasLog reports whether a live replica has everything that voter has acknowledged, as far as this one knows.
-func (q *quorumRecovery) hasLog(voter *pb.ShardMember) bool {
+// logCondition tells what a live replica has of the entries that a voter has acknowledged.
+type logCondition int
+
+const (
+	// logMissing includes a copy that a watermark shows to be old.
+	logMissing logCondition = iota
+	logCopied
+	logOriginal
+)
+
+func (q *quorumRecovery) classifyLog(voter *pb.ShardMember) logCondition {
 	retiredIDs := q.self.retiredIDs
 	if peer := q.sessions.findByNodeID(voter.NodeId); q.sessions.isLive(peer) {
 		retiredIDs = peer.status.RetiredIds
 	} else if voter.NodeId != q.self.nodeID {
-		return false
+		return logMissing
 	}
 	known := q.sessions.watermarks.find(voter.RaftId)
-	return q.findRaftID(voter.NodeId) == voter.RaftId || slices.ContainsFunc(retiredIDs, func(id *pb.RetiredID) bool {
+	index := slices.IndexFunc(retiredIDs, func(id *pb.RetiredID) bool {
 		return cmp.Or(id.RaftId, voter.NodeId) == voter.RaftId && (known == nil || known.sequence <= id.Sequence)
 	})
+	switch {
+	case q.findRaftID(voter.NodeId) == voter.RaftId, index >= 0 && !retiredIDs[index].IsCopied:
+		return logOriginal
+	case index >= 0:
+		return logCopied
+	}
+	return logMissing
+}
+
+func (q *quorumRecovery) listVoters(condition logCondition) []uint64 {
+	return listNodes(q.memberView.newest.GetMembers(), func(member *pb.ShardMember) bool {
+		return member.IsVoter && q.classifyLog(member) == condition
+	})
+}
+
+// describeMissingLogs returns "" if the present logs have every committed entry.
+func (q *quorumRecovery) describeMissingLogs() string {
+	isOriginal := func(voter *pb.ShardMember) bool { return q.classifyLog(voter) == logOriginal }
+	missingIDs, copiedIDs := q.listVoters(logMissing), q.listVoters(logCopied)
+	if hasQuorum(q.memberView.newest, isOriginal) || len(missingIDs) == 0 && len(copiedIDs) > 0 {
+		return ""
+	}
+	reason := fmt.Sprintf("the logs of servers %v are missing, damaged or outdated", missingIDs)
+	if len(copiedIDs) > 0 {
+		reason += fmt.Sprintf(", and those of servers %v are copies that may be older", copiedIDs)
+	}
+	return reason + ", which leaves no majority"
 }
 
 // describeLoss returns "" if an epoch may continue from a log that ends at greatest.
@@ -59,15 +97,13 @@ func (q *quorumRecovery) describeLoss(greatest position) string {
 	const remedy = "; restart the servers on their current data directories, or only if those are lost, give up the " +
 		"steps that the remaining replicas lack with `outstep cluster recover`"
 	isSource := func(peer *peer) bool { return q.sessions.isLive(peer) && peer.status.IsRecoverySource }
-	switch newest := q.memberView.newest; {
+	switch missingLogs := q.describeMissingLogs(); {
 	case greatest.index == 0 && !q.self.placement.MayBootstrap:
 		return "every replica is empty, and waits for a server that has the shard's data directory"
 	case greatest.index == 0, q.isRecoverySource, slices.ContainsFunc(q.sessions.peers, isSource):
 		return ""
-	case !hasQuorum(newest, q.hasLog):
-		nodeIDs := listNodes(newest.GetMembers(), func(m *pb.ShardMember) bool { return m.IsVoter && !q.hasLog(m) })
-		return fmt.Sprintf("the logs of servers %v are missing, damaged or outdated, which leaves no majority%s",
-			nodeIDs, remedy)
+	case missingLogs != "":
+		return missingLogs + remedy
 	case q.self.placement.isContradictedBy(greatest):
 		return "a worker has seen later steps than any replica has" + remedy
 	}

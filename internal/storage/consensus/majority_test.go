@@ -40,7 +40,7 @@ func (group *scriptedGroup) stopAfterCommitWithout(laggingID uint64) map[uint64]
 	return disks
 }
 
-func TestAShardWaitsForMissingLogsAndContinuesWholeWhenOneReturns(t *testing.T) {
+func TestAShardWaitsForMissingLogsAndContinuesWholeWhenTheyReturn(t *testing.T) {
 	for name, restart := range map[string]func(*scriptedGroup, uint64, *raftlog.Log){
 		"original": (*scriptedGroup).restartReplica, "copy": (*scriptedGroup).restartAsCopy,
 	} {
@@ -51,6 +51,10 @@ func TestAShardWaitsForMissingLogsAndContinuesWholeWhenOneReturns(t *testing.T) 
 			restart(group, 3, disks[3])
 			group.requireWaiting("the logs of servers [1 2] are missing")
 			restart(group, 2, disks[2])
+			if name == "copy" {
+				group.requireWaiting("the logs of servers [1] are missing")
+				restart(group, 1, disks[1])
+			}
 			group.requireSettled()
 		})
 	}
@@ -66,7 +70,7 @@ func TestMovedLogsStillCountAfterManyRestarts(t *testing.T) {
 		group.restartReplica(1, group.stopReplica(1))
 	}
 	require.LessOrEqual(t, len(disks[1].GetState().RetiredIds), maxRetiredCount+2)
-	group.startEmpty(2)
+	group.restartAsCopy(2, disks[2])
 	group.restartAsCopy(3, disks[3])
 	group.requireSettled()
 	group.runTicks(2 * ticksPerSecond)
@@ -139,7 +143,7 @@ func TestCopiesOfMigratedLogsContinue(t *testing.T) {
 	group := newScriptedGroup(t, 1, 2, 3)
 	group.restartAsCopy(1, group.createLegacyDisk(1, 3, true))
 	group.restartAsCopy(2, group.createLegacyDisk(2, 5, true))
-	group.startEmpty(3)
+	group.restartAsCopy(3, group.createLegacyDisk(3, 2, true))
 	group.requireSettled()
 }
 

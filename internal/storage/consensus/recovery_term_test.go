@@ -26,6 +26,7 @@ func TestEpochEntryHasATermAboveThoseOfAllParticipants(t *testing.T) {
 	group.restartAsCopy(1, proposerDisk)
 	group.restartAsCopy(2, group.stopReplica(2))
 	group.startEmpty(3)
+	group.acceptLoss(1)
 	group.requireSettled()
 	epoch := getLast(group.replicas[1].self.log.history.Epochs)
 	require.Equal(t, unreplicated.index, epoch.Index)

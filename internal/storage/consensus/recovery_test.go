@@ -23,9 +23,16 @@ func startCopiedGroup(t *testing.T) *scriptedGroup {
 
 func TestQuorumRecoverySurvivesAFaultOfAnyNodeAtAnyPoint(t *testing.T) {
 	for name, restart := range map[string]func(*scriptedGroup, uint64, *raftlog.Log){
-		"crash":      (*scriptedGroup).restartReplica,
-		"copy":       (*scriptedGroup).restartAsCopy,
-		"empty disk": func(group *scriptedGroup, id uint64, _ *raftlog.Log) { group.startEmpty(id) },
+		"crash": (*scriptedGroup).restartReplica,
+		"copy":  (*scriptedGroup).restartAsCopy,
+		"empty disk": func(group *scriptedGroup, id uint64, _ *raftlog.Log) {
+			group.startEmpty(id)
+			// Until they have joined the new epoch, the other logs are copies.
+			if !group.runUntil(5*ticksPerSecond, group.isSettled) {
+				group.requireWaiting("are copies that may be older")
+				group.acceptLoss(2 + (id+1)%2)
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for id := uint64(1); id <= 3; id++ {
@@ -54,6 +61,7 @@ func TestQuorumRecoveryReplacesTheEntryOfAnAbandonedProposer(t *testing.T) {
 	group.cutLinks()
 	group.setPlacement(Placement{Nodes: []uint64{4, 2, 3}, AbandonedNodes: []uint64{1}})
 	group.startEmpty(4)
+	group.acceptLoss(2)
 	group.requireSettled()
 	require.Len(t, group.findLeader().self.log.history.Epochs, 2)
 }
@@ -62,7 +70,7 @@ func TestQuorumRecoveryWaitsUntilEveryRaftIDIsDurablyRetired(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	group.replicas[3].isDiskStalled = true
 	group.restartAsCopy(1, group.stopReplica(1))
-	group.startEmpty(2)
+	group.restartAsCopy(2, group.stopReplica(2))
 	group.runTicks(3 * ticksPerSecond)
 	require.Len(t, group.replicas[1].self.log.history.Epochs, 1)
 	group.replicas[3].isDiskStalled = false

@@ -169,13 +169,17 @@ func (l *Log) RetireRaftID() error {
 	return l.Save(Write{State: clearRaftID(l.state, true)})
 }
 
-// clearRaftID also clears the retired ids unless isComplete, which means that no write is known to be lost.
+// clearRaftID also clears the retired ids unless isComplete, which means that no write is known to be lost. Otherwise
+// the log is a copy. That applies to its earlier ids too, since the original may have joined an epoch that followed them.
 func clearRaftID(state *pb.ReplicaState, isComplete bool) *pb.ReplicaState {
 	state = proto.CloneOf(state)
 	if !isComplete {
 		state.RetiredIds = nil
 	} else if state.RaftId != 0 || state.LegacyIsVoter {
 		state.RetiredIds = append(state.RetiredIds, &pb.RetiredID{RaftId: state.RaftId, Sequence: state.Sequence})
+	}
+	for _, retired := range state.RetiredIds {
+		retired.IsCopied = true
 	}
 	state.RaftId, state.LegacyIsVoter = 0, false
 	return state
