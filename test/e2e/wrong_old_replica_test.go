@@ -36,22 +36,29 @@ func listStoredKeys(t *testing.T, database *pebble.DB, prefix byte) (keys [][]by
 	return keys
 }
 
-func TestAReplicaWhoseOlderDataLacksACatalogEntryDeniesNoSavedStep(t *testing.T) {
-	t.Parallel()
+// waitForOldSnapshot returns the first status code other than 503.
+func waitForOldSnapshot(t *testing.T, server *localcluster.Process) (statusCode int) {
+	waitUntil(t, server.Name+" answers", func() bool {
+		statusCode, _ = fetchURL(t, http.DefaultTransport, "http://"+server.Address+"/v1/runs/completed/snapshots/1", nil)
+		return statusCode != http.StatusServiceUnavailable
+	})
+	return statusCode
+}
+
+func extractArchiveWithoutSecondCatalog(t *testing.T) string {
 	directory := extractArchive(t, "format-5.zip")
 	editSecondServerStore(t, directory, func(database *pebble.DB) {
 		require.NoError(t, database.DeleteRange([]byte("c"), []byte("d"), pebble.NoSync))
 	})
-	cluster := startCluster(t, localcluster.Config{Directory: directory})
-	cluster.startCommand(t, "cluster", "scrub", "--fast").requireExit(1) // It returns once the conflict is known.
+	return directory
+}
 
-	var statusCode int
-	waitUntil(t, "server 2 answers", func() bool {
-		url := "http://" + cluster.Servers[1].Address + "/v1/runs/completed/snapshots/1"
-		statusCode, _ = fetchURL(t, http.DefaultTransport, url, nil)
-		return statusCode != http.StatusServiceUnavailable
-	})
-	require.Equal(t, http.StatusOK, statusCode)
+func TestAReplicaWhoseOlderDataLacksACatalogEntryDeniesNoSavedStep(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{Directory: extractArchiveWithoutSecondCatalog(t)})
+	require.Equal(t, http.StatusOK, waitForOldSnapshot(t, cluster.Servers[1]))
+	cluster.startCommand(t, "cluster", "scrub", "--fast").requireExit(1) // It returns once the conflict is known.
+	require.Equal(t, http.StatusOK, waitForOldSnapshot(t, cluster.Servers[1]))
 }
 
 // The archive has its unfinished run only in the logs. So the test applies them, and repeats one store's migration.

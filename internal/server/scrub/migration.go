@@ -13,9 +13,9 @@ import (
 	"outstep/internal/pb"
 )
 
-// Each replica computes the digests of an earlier release's data from its own content, errors included. They become
-// final once all voters have the same. A majority would not do: its members may be copies of one wrong replica. So a
-// minority keeps its data, and only stops serving it.
+// Each replica computes the digests of an earlier release's data from its own content, errors included. It serves once
+// a majority of the voters have the same. They become final only once all do, since the members of a majority may be
+// copies of one wrong replica. So a minority keeps its data.
 
 const (
 	migrationPollInterval = 200 * time.Millisecond
@@ -61,40 +61,41 @@ func (scrubber *Scrubber) compareSums(
 	shard int32, route *pb.ShardRoute, states map[uint64]*pb.ScrubState, request *sumRequest,
 ) {
 	// The voters omit a member whose disk was replaced, and a comparison without its successor could be of one replica.
-	voterIDs, nodeIDsBySum, reportCount := route.GetVoters(), map[uint64][]uint64{}, 0
-	if len(voterIDs) < min(scrubber.config.GetReplicaCount(), len(scrubber.config.GetAddresses())) {
+	voterCount := max(len(route.GetVoters()),
+		min(scrubber.config.GetReplicaCount(), len(scrubber.config.GetAddresses())))
+	nodeIDsBySum, completeCount, reportCount, isAwaited := map[uint64][]uint64{}, 0, 0, false
+	for _, nodeID := range route.GetVoters() {
+		if report := states[nodeID].GetDigestReports()[shard]; report != nil && !report.GetIsIncomplete() {
+			completeCount, isAwaited = completeCount+1, isAwaited || !report.GetHasMajority()
+			if request.id != 0 && report.GetSum().GetId() == request.id {
+				nodeIDsBySum[report.GetSum().GetSum()] = append(nodeIDsBySum[report.GetSum().GetSum()], nodeID)
+				reportCount++
+			}
+		}
+	}
+	isUseful := completeCount == voterCount || isAwaited && 2*completeCount > voterCount
+	if !isUseful || reportCount < completeCount && time.Now().Before(request.deadline) {
 		return
 	}
-	for _, nodeID := range voterIDs {
-		switch report := states[nodeID].GetDigestReports()[shard]; {
-		case report == nil || report.GetIsIncomplete():
-			return
-		case request.id != 0 && report.GetSum().GetId() == request.id:
-			nodeIDsBySum[report.GetSum().GetSum()] = append(nodeIDsBySum[report.GetSum().GetSum()], nodeID)
-			reportCount++
+	for sum, nodeIDs := range nodeIDsBySum {
+		if agreed := (&pb.DigestSum{Id: request.id, Sum: sum}); 2*len(nodeIDs) > voterCount {
+			agreed.IsContested = len(nodeIDs) < voterCount
+			scrubber.config.Storage.Propose(shard, &pb.Command{Kind: &pb.Command_ConfirmDigests{ConfirmDigests: agreed}})
 		}
 	}
 	switch {
-	case reportCount == len(voterIDs) && len(nodeIDsBySum) == 1:
-		sum := states[voterIDs[0]].GetDigestReports()[shard].GetSum()
-		scrubber.config.Storage.Propose(shard, &pb.Command{Kind: &pb.Command_ConfirmDigests{ConfirmDigests: sum}})
+	case reportCount < completeCount:
+		*request = sumRequest{rand.Uint64() | 1, 2 * request.timeout, time.Now().Add(request.timeout)}
+		scrubber.config.Storage.Propose(shard, &pb.Command{Kind: &pb.Command_SumDigests{SumDigests: request.id}})
+	case len(nodeIDsBySum) == 1:
 		scrubber.states.storeConflict(shard, "")
-		*request = sumRequest{timeout: initialSumTimeout, deadline: time.Now().Add(initialSumTimeout)}
-	case reportCount == len(voterIDs):
+		*request = sumRequest{timeout: initialSumTimeout, deadline: time.Now().Add(migrationPollInterval)}
+	default:
 		groups := slices.SortedFunc(maps.Values(nodeIDsBySum), slices.Compare)
 		conflict := fmt.Sprintf("the groups of servers %v have different data of an earlier release", groups)
-		for sum, nodeIDs := range nodeIDsBySum {
-			if contested := (&pb.DigestSum{Id: request.id, Sum: sum, IsContested: true}); 2*len(nodeIDs) > reportCount {
-				scrubber.config.Storage.Propose(shard,
-					&pb.Command{Kind: &pb.Command_ConfirmDigests{ConfirmDigests: contested}})
-			}
-		}
 		if scrubber.states.storeConflict(shard, conflict) {
 			slog.Error("replicas differ, and none is rebuilt", "shard", shard, "conflict", conflict)
 		}
 		*request = sumRequest{timeout: initialSumTimeout, deadline: time.Now().Add(conflictInterval)}
-	case time.Now().After(request.deadline):
-		*request = sumRequest{rand.Uint64() | 1, 2 * request.timeout, time.Now().Add(request.timeout)}
-		scrubber.config.Storage.Propose(shard, &pb.Command{Kind: &pb.Command_SumDigests{SumDigests: request.id}})
 	}
 }

@@ -185,7 +185,9 @@ func (server *fakeServer) Propose(_ int32, command *pb.Command) {
 		case command.GetSumDigests() != 0:
 			report.Sum = &pb.DigestSum{Id: command.GetSumDigests(), Sum: other.digestSum}
 		case proto.Equal(report.Sum, command.GetConfirmDigests()):
-			report.IsMigrating = false
+			report.IsMigrating, report.HasMajority = false, true
+		case report.Sum.GetId() == command.GetConfirmDigests().GetId():
+			report.HasMajority = report.Sum.GetSum() == command.GetConfirmDigests().GetSum()
 		}
 	}
 }
@@ -336,6 +338,29 @@ func TestMigrationEndsOnlyOnceEveryVoterHasTheSameSum(t *testing.T) {
 			cluster.runFor(2 * conflictInterval)
 			require.Zero(t, cluster.countMigrations(), name)
 			require.Empty(t, cluster.getStates(1)[1].GetConflicts(), name)
+		})
+	}
+}
+
+func TestAMajorityWithTheSameSumMayServeAndIsNotComparedAgain(t *testing.T) {
+	for _, isEqual := range []bool{true, false} {
+		runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+			for _, server := range cluster.servers {
+				server.report.IsMigrating = true
+			}
+			cluster.servers[3].stop()
+			if !isEqual {
+				cluster.servers[2].digestSum = 1
+			}
+			cluster.runFor(time.Minute)
+			require.Equal(t, isEqual, cluster.servers[1].report.HasMajority)
+			require.Equal(t, isEqual, cluster.servers[2].report.HasMajority)
+			require.Equal(t, isEqual, cluster.proposalCount == 2)
+
+			cluster.servers[3].start()
+			cluster.runFor(2 * conflictInterval)
+			require.True(t, cluster.servers[1].report.HasMajority && cluster.servers[3].report.HasMajority)
+			require.Equal(t, isEqual, cluster.servers[2].report.HasMajority)
 		})
 	}
 }

@@ -47,6 +47,8 @@ type Group[M statemachine.StateMachine] struct {
 
 	// firstDamage is the first damage that was found since the last repair, or nil.
 	firstDamage atomic.Pointer[error]
+	// isBeyondRepair holds while repairs fail for lack of an intact peer.
+	isBeyondRepair atomic.Bool
 	// isMissingEntry holds while loadTask waits.
 	isMissingEntry atomic.Bool
 	// hasVerifiedFiles is consensus.Config.IsVerified.
@@ -185,7 +187,7 @@ func (g *Group[M]) setLimits(limits consensus.Limits) {
 // GetStateMachine returns the state machine once this replica votes and has
 // caught up. It is closed when a checkpoint replaces it or the host stops.
 func (g *Group[M]) GetStateMachine() (current M, ok bool) {
-	if !g.view.Load().IsServing || g.machines.getCurrent().IsInMinority() {
+	if !g.view.Load().IsServing || g.hasUnconfirmedContent() {
 		return current, false
 	}
 	return g.machines.getCurrent(), true

@@ -313,7 +313,7 @@ func (h *Host[M]) IsReady() bool {
 	}
 	return placement.IsServerReady(state.Report, h.config.NodeID, func(shard int) bool {
 		group := h.GetGroup(shard)
-		return group != nil && group.view.Load().IsReady
+		return group != nil && group.view.Load().IsReady && !group.hasUnconfirmedContent()
 	})
 }
 

@@ -105,6 +105,7 @@ func (r *repairer[M]) repairReplica(ctx context.Context, damage error) {
 		}
 	}
 	r.firstDamage.Store(nil)
+	r.isBeyondRepair.Store(false)
 	r.events.push(r.updateDamaged)
 	r.host.repairedDamageCount.Add(1)
 	r.logger.Info("repaired the replica", "duration", time.Since(r.foundAt))
@@ -121,7 +122,8 @@ func (r *repairer[M]) repairStateMachine(ctx context.Context) {
 	}
 	r.retryAt = time.Now().Add(r.backoff.TakeDelay() + retryDelayFactor*time.Since(startTime))
 	r.failureCount++
-	if _, hasIntactSource := r.listRepairSources(); !hasIntactSource {
+	_, hasIntactSource := r.listRepairSources()
+	if r.isBeyondRepair.Store(!hasIntactSource && r.view.Load().IsServing); !hasIntactSource {
 		r.failureCount = 0
 	} else if damage := current.state.GetDamage(); damage != nil && r.failureCount >= maxRepairAttempts {
 		current.state.Halt(damage)

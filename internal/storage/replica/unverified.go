@@ -77,11 +77,20 @@ func (s *machineSet[M]) hasUnverifiedCopy() bool {
 	return s.fetched.Load() != nil || s.current.Load().unverified.Load() != nil
 }
 
+// hasUnconfirmedContent reports whether the replica may have data that an earlier release had already corrupted. Damage
+// that no peer can repair prevents every comparison, and then must not keep the other runs from being served.
+func (g *Group[M]) hasUnconfirmedContent() bool {
+	current := g.machines.getCurrent()
+	return current.IsInMinority() || current.AwaitsComparison() && !g.isBeyondRepair.Load()
+}
+
 // describePendingCheck returns placement.Replica.PendingCheck.
 func (g *Group[M]) describePendingCheck() string {
 	switch current := g.machines.current.Load(); {
 	case current.unverified.Load() != nil:
 		return "is verifying a new copy"
+	case g.hasUnconfirmedContent():
+		return "has data of an earlier release, which it serves only once a majority has the same"
 	case current.state.IsMigrating():
 		return "has data of an earlier release that has yet to be compared with every other replica"
 	}

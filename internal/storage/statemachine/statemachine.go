@@ -59,6 +59,8 @@ type StateMachine interface {
 	VerifyContent(cursor string, maxBytes int64) (next string, readBytes int64, err error)
 	// IsMigrating reports whether it has content of an earlier format, on whose digests the replicas have not agreed.
 	IsMigrating() bool
+	// AwaitsComparison reports whether no majority is known to have the same such content. It must then not serve.
+	AwaitsComparison() bool
 	// IsInMinority reports whether a majority has other such content. It must then neither serve nor lead.
 	IsInMinority() bool
 	// VerifyCheckpointFile checks a file of a checkpoint of any replica. A failure is not recorded as damage.

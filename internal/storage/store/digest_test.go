@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"outstep/internal/pb"
@@ -422,9 +423,10 @@ func TestMigration_ServesNoWrongListOfMessagesAndRepairsItFromTheRecords(t *test
 		inject(store)
 		for isIncomplete := true; isIncomplete; require.NoError(t, store.migratePart(1)) {
 			isIncomplete = store.GetDigestReport().GetIsIncomplete()
-			_, err = store.ReadMessages(request)
-			require.ErrorIs(t, err, datadir.ErrCorrupt, name)
+			require.True(t, store.AwaitsComparison(), name)
 		}
+		_, err = store.ReadMessages(request)
+		require.ErrorIs(t, err, datadir.ErrCorrupt, name)
 		require.NoError(t, store.Repair(t.Context(), nil), name)
 		require.Equal(t, entries, listRunEntries(t, store), name)
 		require.NoError(t, verifyContent(store), name)
@@ -442,13 +444,25 @@ func TestMigration_GapInTheUnfinishedStepsNeedsAPeersCheckpoint(t *testing.T) {
 }
 
 func TestMigration_ServesNoRecordThatHadChangedBeforeIt(t *testing.T) {
-	store, step := openWithMessages(t), world.AgentStep{Step: 1}
-	key := appendRecordKey(nil, prefixRecord, 1, step)
+	store, intact := openWithMessages(t), openWithMessages(t)
+	key := appendRecordKey(nil, prefixRecord, 1, world.AgentStep{Step: 1})
 	value := readStoredValue(t, store, key)[valueHeaderBytes:]
 	value[len(value)/2] ^= 1
 	removeDigests(t, store)
+	removeDigests(t, intact)
 	require.NoError(t, store.database.Set(key, value, pebble.NoSync))
-	store.runDigestMigration()
-	_, err := store.GetRecord(1, step)
-	require.Error(knownbug.ExpectFailure(t), err)
+	var majority *pb.DigestSum
+	for _, replica := range []*Store{store, intact} {
+		replica.runDigestMigration()
+		majority = proto.CloneOf(computeDigestSum(t, replica, 1))
+		require.True(t, replica.AwaitsComparison())
+	}
+	majority.IsContested = true
+	for _, replica := range []*Store{store, intact} {
+		applyCommands(t, replica, &pb.Command{Kind: &pb.Command_ConfirmDigests{ConfirmDigests: majority}})
+		require.NoError(t, errors.Join(replica.Flush(), replica.Close()))
+		reopened := openStore(t, replica.config)
+		require.True(t, reopened.IsMigrating())
+		require.Equal(t, replica == store, reopened.AwaitsComparison())
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
@@ -23,7 +22,7 @@ import (
 //     digests, so a power loss repeats a part of the pass and nothing else. Apply maintains all digests meanwhile, and
 //     the pass overwrites those that it reaches later. The digests of messages come from the senders' records.
 //  2. Such a digest would cover an error of the content too. So the leader has all replicas sum their digests at one
-//     entry of the log, and confirms the sum if all voters agree. Until then, the replica counts as unverified.
+//     entry of the log. A replica serves once a majority has its sum, and counts as unverified until all voters do.
 
 const migrationRetryDelay = 200 * time.Millisecond
 
@@ -43,8 +42,6 @@ type digestMigration struct {
 	sum atomic.Pointer[pb.DigestSum]
 	// isInMinority is the result of the latest comparison since the store was opened.
 	isInMinority atomic.Bool
-	// mailboxes caches the results of deriveMailboxes.
-	mailboxes *lru.Cache[historyStep, digestTable]
 }
 
 func getDigestMigration(header *pb.StoreHeader) *pb.DigestMigration {
@@ -78,7 +75,7 @@ func (store *Store) IsMigrating() bool { return store.migration.state.Load() != 
 func (store *Store) GetDigestReport() *pb.DigestReport {
 	return &pb.DigestReport{
 		IsMigrating: store.IsMigrating(), IsIncomplete: !store.hasDigestsBelow(finalCursor),
-		Sum: store.migration.sum.Load(),
+		Sum: store.migration.sum.Load(), HasMajority: !store.AwaitsComparison(),
 	}
 }
 
@@ -164,57 +161,6 @@ func (table digestTable) addSentMessages(key, payload []byte) error {
 	return nil
 }
 
-// cachedMailboxStepCount covers the steps that the inboxes of a few running runs read.
-const cachedMailboxStepCount = 128
-
-type historyStep struct {
-	history historyID
-	step    world.Step
-}
-
-// deriveMailboxes returns the digests of the messages that were sent at step, which every agent must have saved.
-func (store *Store) deriveMailboxes(run *run, step world.Step) (digestTable, error) {
-	key := historyStep{historyID{store.id, run.rewindGeneration, run.uid}, step}
-	if cached, exists := store.migration.mailboxes.Get(key); exists {
-		return cached, nil
-	}
-	table, records := digestTable{}, makeStepRange(prefixRecord, run.uid, step, step)
-	err := iterateRange(store.database, records, func(iterator *pebble.Iterator) error {
-		payload, err := readValue(iterator)
-		return cmp.Or(err, table.addSentMessages(iterator.Key(), payload))
-	})
-	if err == nil {
-		store.migration.mailboxes.Add(key, table)
-	}
-	return table, err
-}
-
-// verifyByRecords stands for the digests of the messages to recipient in ranges, until the migration has them.
-func (reader *messageReader) verifyByRecords(
-	snapshot *pebble.Iterator, recipient world.AgentIndex, first, last world.Step, ranges []pebble.KeyRange,
-) error {
-	run, actual := reader.run, map[world.Step]digest{}
-	err := reader.store.useBucketReader(snapshot, func(buckets *bucketReader) (err error) {
-		for _, keys := range ranges {
-			err = cmp.Or(err, buckets.visitBuckets(keys, func(bucket *bucketState) error {
-				actual[decodeStep(bucket.name[mailboxStepBytes-stepKeyBytes:])] = bucket.computed
-				return bucket.valueErr
-			}))
-		}
-		return err
-	})
-	for step := first; step <= last && err == nil; step++ {
-		if reader.mailboxes[step] == nil { // One request may cover more steps than the cache.
-			reader.mailboxes[step], err = reader.store.deriveMailboxes(run, step)
-		}
-		if err == nil && actual[step] != reader.mailboxes[step][bucketID{run.uid, step, recipient}] {
-			err = newContentError(makeMailboxStart(prefixMessage, run.uid, recipient, step),
-				"the messages of step %d in run %s differ from their senders' records", step, run.uid)
-		}
-	}
-	return err
-}
-
 // startDigestSum returns once it has a snapshot, so that the sum does not delay Apply.
 func (store *Store) startDigestSum(id uint64) error {
 	if err := store.commitBuffer(); err != nil || !store.hasDigestsBelow(finalCursor) {
@@ -262,12 +208,23 @@ func (store *Store) sumDigests(iterator *pebble.Iterator) (sum uint64, err error
 
 // confirmDigests requires applyMutex.
 func (store *Store) confirmDigests(agreed *pb.DigestSum) {
-	if own := store.migration.sum.Load(); own != nil && own.GetId() == agreed.GetId() {
-		store.migration.isInMinority.Store(own.GetSum() != agreed.GetSum())
-		if own.GetSum() == agreed.GetSum() && !agreed.GetIsContested() {
-			store.migration.state.Store(nil)
-		}
+	own := store.migration.sum.Load()
+	if own == nil || own.GetId() != agreed.GetId() {
+		return
 	}
+	isEqual := own.GetSum() == agreed.GetSum()
+	store.migration.isInMinority.Store(!isEqual)
+	if isEqual && !agreed.GetIsContested() {
+		store.migration.state.Store(nil)
+	} else if store.IsMigrating() {
+		store.migration.state.Store(&pb.DigestMigration{Cursor: finalCursor, HasMajority: isEqual})
+	}
+}
+
+// AwaitsComparison implements statemachine.StateMachine.
+func (store *Store) AwaitsComparison() bool {
+	migration := store.migration.state.Load()
+	return migration != nil && !migration.GetHasMajority()
 }
 
 // IsInMinority implements statemachine.StateMachine.

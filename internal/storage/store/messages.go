@@ -143,9 +143,6 @@ func (store *Store) ReadMessages(request *pb.ReadMessagesRequest) (*pb.MessageLi
 			return err
 		}
 		reader.run, reader.messages = run, nil
-		if !store.hasDigestsBelow([]byte{prefixMessage + 1}) {
-			reader.mailboxes = map[world.Step]digestTable{}
-		}
 		return store.readRun(run, reader.lastStep, func(database *pebble.DB) error {
 			return reader.readMailboxes(database, request.GetCursors())
 		})
@@ -169,12 +166,10 @@ func (run *run) checkMessageRequest(request *pb.ReadMessagesRequest) error {
 }
 
 type messageReader struct {
-	// mailboxes is nil unless the migration had not passed the messages when the read began. See verifyByRecords.
-	mailboxes map[world.Step]digestTable
-	run       *run
-	lastStep  world.Step
-	store     *Store
-	messages  []*pb.Message
+	run      *run
+	lastStep world.Step
+	store    *Store
+	messages []*pb.Message
 }
 
 func (reader *messageReader) readMailboxes(database *pebble.DB, cursors []*pb.MailboxKey) error {
@@ -220,9 +215,6 @@ func (reader *messageReader) readMailbox(
 			End:   makePrefixEnd(makeMailboxStart(prefix, uid, first.recipient, end)[:mailboxStepBytes]),
 		})
 		step = end + 1
-	}
-	if prefix == prefixMessage && reader.mailboxes != nil {
-		return reader.verifyByRecords(iterator, first.recipient, first.Step, lastStep, ranges)
 	}
 	return reader.store.verifyReadKeys(iterator, reader.run.rewindGeneration, ranges...)
 }

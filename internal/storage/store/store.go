@@ -142,9 +142,6 @@ func Open(config Config) (*Store, error) {
 		hasGarbage: contexts.NewSignal(), hasCompacted: contexts.NewSignal(),
 		buffer: writeBuffer{runs: map[world.RunUID]*pb.StoredRun{}}, bufferedSteps: map[world.RunUID]world.Step{},
 	}
-	if store.migration.mailboxes, err = lru.New[historyStep, digestTable](cachedMailboxStepCount); err != nil {
-		return nil, err
-	}
 	store.writes.digests, store.buffer.writes.digests = digestTable{}, digestTable{}
 	store.storageLifetime, store.stop = context.WithCancelCause(context.Background())
 	store.lifetime, store.halt = context.WithCancelCause(store.storageLifetime)
