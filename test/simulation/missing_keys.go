@@ -40,9 +40,6 @@ func (r *replica) mayLackKey() bool { return hasFile(r.fs, r.machine.directory+m
 func (s *Simulation) deleteKey(r *replica) bool {
 	var keys [][]byte
 	prefix := drawElement(s, []string{"r", "r", "r", "r", "s", "u", "u", "v", "w", "x", "nz"})
-	if (prefix == "u" || prefix == "x") && r.mayLackKey() {
-		return false // A read does not notice that a message is lost together with its digest (journal/digests.md).
-	}
 	for request := (&pb.PageRequest{Start: []byte(prefix), End: []byte(prefix + "\xff\xff")}); ; {
 		page := must(r.machine.ReadPage(request))
 		if keys, request.Start = append(keys, page.Keys...), page.End; bytes.Equal(page.End, request.End) {

@@ -57,6 +57,14 @@ func readDigest(iterator *pebble.Iterator) (digest, error) {
 	return digest{keyCount, binary.LittleEndian.Uint64(payload)}, nil
 }
 
+func readStoredDigest(database *pebble.DB, digestKey []byte) (value digest, err error) {
+	err = readKey(database, digestKey, func(iterator *pebble.Iterator) (err error) {
+		value, err = readDigest(iterator)
+		return err
+	})
+	return value, err
+}
+
 func writeDigest(batch *pebble.Batch, digestKey []byte, value digest) error {
 	if value == (digest{}) {
 		return batch.Delete(digestKey, nil)

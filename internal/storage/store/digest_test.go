@@ -19,7 +19,6 @@ import (
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -285,21 +284,6 @@ func TestRead_CausesTheRepairOfAStepThatIsLostTogetherWithItsDigest(t *testing.T
 	_, err := store.GetRecord(testUID, world.AgentStep{Step: 3})
 	require.ErrorIs(t, err, datadir.ErrCorrupt)
 	requireRepair(t, store, peer)
-}
-
-func TestReadMessages_OmitsNoMessageThatIsLostTogetherWithItsDigest(t *testing.T) {
-	store := openWithEveryPrefix(t)
-	request := &pb.ReadMessagesRequest{
-		Run: &pb.ShardRun{RunUid: uint64(testUID)}, Cursors: []*pb.MailboxKey{{}, {Recipient: 1}}, LastStep: 4,
-	}
-	expected, err := store.ReadMessages(request)
-	require.NoError(t, err)
-	keys := makeBucketRange(getBucketName(makeMailboxStart(prefixMessage, testUID, 0, 2)))
-	require.NoError(t, errors.Join(store.database.DeleteRange(keys.Start, keys.End, pebble.NoSync),
-		store.database.Delete(makeDigestKey(keys.Start), pebble.NoSync)))
-	actual, err := store.ReadMessages(request)
-	require.ErrorIs(t, verifyContent(store), datadir.ErrCorrupt)
-	require.True(knownbug.ExpectFailure(t), err != nil || len(actual.GetMessages()) == len(expected.GetMessages()))
 }
 
 func TestRepair_CorrectsTheTotalAfterARewindOfALostDigest(t *testing.T) {

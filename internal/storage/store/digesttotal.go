@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,7 +14,21 @@ import (
 )
 
 // A bucket that loses all its keys together with its digest looks empty. So each run has a total: the sum of the
-// digests of its larger buckets. It is stored and verified as the digest of a keyless bucket with prefixTotal.
+// digests of its larger buckets and its carried messages. It is stored and verified as the digest of a keyless bucket
+// with prefixTotal.
+
+// listTotaledRanges omits the messages of the periods below firstStep.
+func listTotaledRanges(uid world.RunUID, firstStep world.Step) []pebble.KeyRange {
+	ranges := []pebble.KeyRange{makeRunRange(prefixCarried, uid)}
+	for _, prefix := range bucketPrefixes {
+		keys := makeRunRange(prefix, uid)
+		if prefix == prefixMessage {
+			keys.Start = makeRangeAbove(prefix, uid, firstStep-1).Start[:stepKeyBytes]
+		}
+		ranges = append(ranges, keys)
+	}
+	return ranges
+}
 
 func makeTotalKey(uid world.RunUID) []byte { return makeDigestKey(appendRunKey(nil, prefixTotal, uid)) }
 
@@ -56,24 +71,83 @@ func (reader *bucketReader) visitTotals(keys pebble.KeyRange, visit func(*bucket
 		if bytes.Compare(bucket.name, keys.End) >= 0 || len(bucket.name) != runKeyBytes {
 			break
 		}
-		uid, err := decodeTrailingUID(bucket.name), error(nil)
 		bucket.hasDigest = hasDigest(reader.migration, bucket.name)
-		if digests.SetBounds(makeTotalKey(uid), makeNextKey(makeTotalKey(uid))); digests.First() {
-			bucket.stored, bucket.digestErr = readDigest(digests)
-		}
-		if err = digests.Error(); err == nil {
-			var ranges []pebble.KeyRange
-			for _, prefix := range bucketPrefixes {
-				ranges = append(ranges, makeRunRange(prefix, uid))
-			}
-			bucket.computed, err = sumDigestRanges(digests, ranges...)
-		}
+		err := readTotal(digests, decodeTrailingUID(bucket.name), 0, bucket)
 		bucket.costBytes += int64(min(bucket.computed.keyCount, 1<<20))
 		if err := cmp.Or(err, visit(bucket)); err != nil {
 			return err
 		}
 	}
 	return runs.Error()
+}
+
+// readTotal omits the messages of the periods below firstStep from the computed sum.
+func readTotal(snapshot *pebble.Iterator, uid world.RunUID, firstStep world.Step, total *bucketState) (err error) {
+	if snapshot.SetBounds(makeTotalKey(uid), makeNextKey(makeTotalKey(uid))); snapshot.First() {
+		total.stored, total.digestErr = readDigest(snapshot)
+	}
+	if err = snapshot.Error(); err == nil {
+		total.computed, err = sumDigestRanges(snapshot, listTotaledRanges(uid, firstStep)...)
+	}
+	return err
+}
+
+// verifyMessageDigests shows that the run has lost no digest of messages, so that an absent one means an empty bucket.
+// It reads them again only once their files have been rewritten, and those of a finished period only once its own have.
+func (store *Store) verifyMessageDigests(run *run) error {
+	run.totalMutex.Lock()
+	defer run.totalMutex.Unlock()
+	var results []*atomic.Pointer[digest]
+	for _, prefix := range []byte{prefixMessage, prefixCarried} {
+		name := makeDigestKey(appendRunKey(nil, prefix, run.uid))
+		if store.verified.findSum(name, run.rewindGeneration) == nil && store.hasDigestsBelow(finalCursor) {
+			results = append(results, store.verified.addRange(name, run.rewindGeneration))
+		}
+	}
+	if len(results) == 0 {
+		return nil
+	}
+	return useIterator(store.database, pebble.KeyRange{}, func(snapshot *pebble.Iterator) error {
+		total := &bucketState{name: appendRunKey(nil, prefixTotal, run.uid), hasDigest: true}
+		finished, end, err := store.sumFinishedPeriods(snapshot, run.uid)
+		err = cmp.Or(err, readTotal(snapshot, run.uid, end, total))
+		total.computed = total.computed.add(finished)
+		if err := cmp.Or(err, total.getMismatch()); err != nil {
+			return err
+		}
+		for _, result := range results {
+			result.Store(&total.computed)
+		}
+		return nil
+	})
+}
+
+// sumFinishedPeriods adds the digests of the messages below end, which every agent has passed in snapshot.
+func (store *Store) sumFinishedPeriods(
+	snapshot *pebble.Iterator, uid world.RunUID,
+) (sum digest, end world.Step, err error) {
+	stored := new(pb.StoredRun)
+	err = seekMessage(snapshot, appendRunKey(nil, prefixRun, uid), stored)
+	end = getPeriodStart(world.Step(max(stored.GetProgress().GetMinStep(), 0)))
+	start := appendRunKey(nil, prefixMessageDigest, uid)
+	snapshot.SetBounds(start, makeRangeAbove(prefixMessageDigest, uid, end-1).Start[:stepKeyBytes])
+	for err == nil && snapshot.SeekGE(start) {
+		name := slices.Clone(snapshot.Key()[:min(stepKeyBytes, len(snapshot.Key()))])
+		period := store.verified.findSum(name, stored.GetRewindGeneration())
+		if start = makePrefixEnd(name); period == nil {
+			result := store.verified.addRange(name, stored.GetRewindGeneration())
+			period = new(digest)
+			err = useIterator(store.database, pebble.KeyRange{}, func(latest *pebble.Iterator) (err error) {
+				keys := pebble.KeyRange{Start: makeContentKey(name), End: makeContentKey(start)}
+				if *period, err = sumDigestRanges(latest, keys); err == nil {
+					result.Store(period)
+				}
+				return err
+			})
+		}
+		sum = sum.add(*period)
+	}
+	return sum, end, cmp.Or(err, snapshot.Error())
 }
 
 // repairTotal restores the digests that the store lacks, and records that their buckets are corrupt. If it lacks none,
@@ -91,8 +165,8 @@ func (repair *bucketRepair) repairTotal() error {
 	for _, read := range repair.sources[1:] {
 		single := *repair.salvager
 		single.sources = []statemachine.PageReader{read}
-		for _, prefix := range bucketDigestPrefixes {
-			if err := single.visitRange(makeRunRange(prefix, uid), restoreDigest); err != nil && !isUnreadable(err) {
+		for _, keys := range listTotaledRanges(uid, 0) {
+			if err := single.visitRange(makeDigestRange(keys), restoreDigest); err != nil && !isUnreadable(err) {
 				return err
 			}
 		}

@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -69,12 +67,12 @@ func (store *Store) verifyReadKeys(
 	}
 	return store.useBucketReader(snapshot, func(reader *bucketReader) (err error) {
 		reader.isSkipped = func(name []byte) bool {
-			return !hasDigest(reader.migration, name) || store.verified.hasBucket(name, rewindGeneration)
+			return !hasDigest(reader.migration, name) || store.verified.findSum(name, rewindGeneration) != nil
 		}
 		verifyBucket := func(bucket *bucketState) error {
 			mismatch := bucket.getMismatch()
 			if mismatch == nil && bucket.costBytes >= minCachedBucketBytes && getBucketNameBytes(bucket.name[0]) > 0 {
-				store.verified.addBucket(bucket.name, rewindGeneration)
+				store.verified.addRange(bucket.name, rewindGeneration).Store(new(bucket.computed))
 			}
 			return mismatch
 		}
@@ -87,52 +85,8 @@ func (store *Store) verifyReadKeys(
 	})
 }
 
-const (
-	// A bucket below minCachedBucketBytes costs little more to verify than one of its keys does to read.
-	minCachedBucketBytes = 16 << 10
-	maxCachedBucketCount = 8192
-)
-
-// verifiedBuckets remembers the large buckets that have matched their digests. Files are immutable, and Apply adds only
-// correct keys. So an entry holds until a flush, a compaction or a repair rewrites its keys.
-type verifiedBuckets struct {
-	mutex sync.Mutex
-	// generations has the rewind generation of each bucket, by its name.
-	generations map[string]uint64
-}
-
-func (set *verifiedBuckets) hasBucket(name []byte, rewindGeneration uint64) bool {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	generation, exists := set.generations[string(name)]
-	return exists && generation == rewindGeneration
-}
-
-func (set *verifiedBuckets) addBucket(name []byte, rewindGeneration uint64) {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	if set.generations == nil || len(set.generations) >= maxCachedBucketCount {
-		set.generations = map[string]uint64{}
-	}
-	set.generations[string(name)] = rewindGeneration
-}
-
-func (set *verifiedBuckets) removeWithin(tables []pebble.TableInfo) {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	for _, table := range tables {
-		first, last := getBucketName(table.Smallest.UserKey), table.Largest.UserKey
-		maps.DeleteFunc(set.generations, func(name string, _ uint64) bool {
-			return string(first) <= name && name <= string(last)
-		})
-	}
-}
-
-func (set *verifiedBuckets) removeAll() {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	set.generations = nil
-}
+// A bucket below minCachedBucketBytes costs little more to verify than one of its keys does to read.
+const minCachedBucketBytes = 16 << 10
 
 // errLimitReached ends a visit of buckets.
 var errLimitReached = errors.New("the limit of bytes is reached")

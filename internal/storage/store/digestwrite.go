@@ -115,12 +115,10 @@ func (store *Store) queueDigests(run *run) error {
 		}
 		value, isLoaded := table[bucket]
 		if !isLoaded && (bucket.step <= open.storedStep || bucket.kind == totalBucket) {
-			readStored := func(iterator *pebble.Iterator) (err error) {
-				value, err = readDigest(iterator)
-				return err
+			err := store.commitSteps(run.uid, bucket.step)
+			if err == nil {
+				value, err = readStoredDigest(store.database, bucket.appendDigestKey(nil))
 			}
-			err := cmp.Or(store.commitSteps(run.uid, bucket.step),
-				readKey(store.database, bucket.appendDigestKey(nil), readStored))
 			if err != nil {
 				return err
 			}

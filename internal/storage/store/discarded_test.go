@@ -117,7 +117,7 @@ func TestGetRecord_VerifiesALargeStepAgainAfterAFlush(t *testing.T) {
 	_, err := store.GetRecord(testUID, discarded.AgentStep)
 	require.NoError(t, err)
 	key := appendRecordKey(nil, prefixRecord, testUID, discarded.AgentStep)
-	require.True(t, store.verified.hasBucket(getBucketName(key), 1))
+	require.NotNil(t, store.verified.findSum(getBucketName(key), 1))
 	setEntry(t, store, pageEntry{key, appendValue(nil, key, encodeRecords(discarded))})
 	require.NoError(t, store.Flush())
 	_, err = store.GetRecord(testUID, discarded.AgentStep)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -89,16 +90,30 @@ func (queue *writeQueue) flushMessages(batch *pebble.Batch) error {
 	return nil
 }
 
+// stageMessages replaces a message that an earlier attempt has staged, also in the run's total. The write buffer
+// never has one.
 func (update *update) stageMessages(run *run, messages []*pb.Message) error {
+	if update.stagedDigests == nil {
+		update.stagedDigests = map[string]digest{}
+	}
 	for _, message := range messages {
 		key := convertMailboxKey(message.GetKey())
 		if !run.hasAgent(key.recipient) || key.Step > run.firstStep {
 			continue
 		}
-		value := &pb.Message{From: message.GetFrom(), Body: message.GetBody()}
-		if err := writeMessage(update.batch, appendMessageKey(nil, prefixCarried, run.uid, key), value); err != nil {
+		storedKey := appendMessageKey(nil, prefixCarried, run.uid, key)
+		payload, err := proto.MarshalOptions{Deterministic: true}.Marshal(
+			&pb.Message{From: message.GetFrom(), Body: message.GetBody()})
+		previous, isInBatch := update.stagedDigests[string(storedKey)]
+		if !isInBatch && err == nil {
+			previous, err = readStoredDigest(update.store.database, makeDigestKey(storedKey))
+		}
+		if err = cmp.Or(err, writeValue(update.batch, storedKey, payload)); err != nil {
 			return err
 		}
+		staged := hashEntry(storedKey, payload)
+		update.stagedDigests[string(storedKey)] = staged
+		run.pending.digests.changes.addDigest(makeTotalID(run.uid), staged.subtract(previous))
 	}
 	return nil
 }
@@ -170,10 +185,16 @@ type messageReader struct {
 	lastStep world.Step
 	store    *Store
 	messages []*pb.Message
+	// passedRanges has, by prefix, each step that the read must verify, since a missing message leaves no gap.
+	passedRanges map[byte][]pebble.KeyRange
 }
 
 func (reader *messageReader) readMailboxes(database *pebble.DB, cursors []*pb.MailboxKey) error {
 	uid := reader.run.uid
+	reader.passedRanges = map[byte][]pebble.KeyRange{}
+	if err := reader.store.verifyMessageDigests(reader.run); err != nil {
+		return err
+	}
 	return useIterator(database, makeRunRange(prefixCarried, uid), func(carried *pebble.Iterator) error {
 		return useIterator(database, makeRunRange(prefixMessage, uid), func(index *pebble.Iterator) error {
 			for _, cursor := range cursors {
@@ -185,12 +206,14 @@ func (reader *messageReader) readMailboxes(database *pebble.DB, cursors []*pb.Ma
 					return err
 				}
 			}
-			return nil
+			generation := reader.run.rewindGeneration
+			return cmp.Or(reader.store.verifyReadKeys(carried, generation, reader.passedRanges[prefixCarried]...),
+				reader.store.verifyReadKeys(index, generation, reader.passedRanges[prefixMessage]...))
 		})
 	})
 }
 
-// readMailbox is appendMessages, and verifies each step that it has passed, since a missing message leaves no gap.
+// readMailbox is appendMessages, and adds to passedRanges.
 func (reader *messageReader) readMailbox(
 	iterator *pebble.Iterator, prefix byte, first mailboxKey, highestStep world.Step,
 ) error {
@@ -204,19 +227,18 @@ func (reader *messageReader) readMailbox(
 	if len(reader.messages) == pb.MessagePageSize {
 		lastStep = world.Step(reader.messages[pb.MessagePageSize-1].GetKey().GetStep())
 	}
-	var ranges []pebble.KeyRange
 	for step := first.Step; step <= lastStep; {
 		end := lastStep
 		if prefix == prefixMessage {
 			end = min(end, getPeriodStart(step)+messagePeriodSteps-1)
 		}
-		ranges = append(ranges, pebble.KeyRange{
+		reader.passedRanges[prefix] = append(reader.passedRanges[prefix], pebble.KeyRange{
 			Start: makeMailboxStart(prefix, uid, first.recipient, step),
 			End:   makePrefixEnd(makeMailboxStart(prefix, uid, first.recipient, end)[:mailboxStepBytes]),
 		})
 		step = end + 1
 	}
-	return reader.store.verifyReadKeys(iterator, reader.run.rewindGeneration, ranges...)
+	return nil
 }
 
 // appendMessages appends the messages to next.recipient from next on. No key with prefix is above highestStep.
@@ -276,7 +298,7 @@ func (store *Store) sendCarriedKeys(run *run, send func(*pb.FollowResponse) erro
 		}
 		err := store.readRun(run, noSteps, func(database *pebble.DB) error {
 			if len(keys.Start) == runKeyBytes { // The first chunk.
-				if err := store.verifyKeys(keys); err != nil {
+				if err := cmp.Or(store.verifyKeys(keys), store.verifyMessageDigests(run)); err != nil {
 					return err
 				}
 			}

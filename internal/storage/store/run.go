@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"sync"
 	"unicode/utf8"
 
 	"outstep/internal/pb"
@@ -33,6 +34,8 @@ type run struct {
 	invalidate context.CancelCauseFunc
 	// clocksLoad initializes pending.table and published.clocks.
 	clocksLoad lazyLoad
+	// totalMutex lets concurrent reads share one verifyMessageDigests.
+	totalMutex sync.Mutex
 
 	// pending includes the unpublished batch. Store.applyMutex guards it.
 	pending struct {

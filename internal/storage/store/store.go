@@ -97,7 +97,7 @@ type Store struct {
 	manifestContents map[string][]byte
 
 	migration digestMigration
-	verified  verifiedBuckets
+	verified  verifiedRanges
 
 	damage            damageSet
 	invalidMarkerOnce sync.Once
