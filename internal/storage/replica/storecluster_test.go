@@ -42,6 +42,8 @@ func (*digestMachine) ReadPage(request *pb.PageRequest) (*pb.Page, error) {
 
 func (*digestMachine) VerifyContent(string, int64) (string, int64, error) { return "", 0, nil }
 
+func (*digestMachine) VerifyAllContent(context.Context) error { return nil }
+
 func (*digestMachine) AwaitsComparison() bool { return false }
 
 func (*digestMachine) IsInMinority() bool { return false }

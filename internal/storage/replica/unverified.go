@@ -105,14 +105,11 @@ func (g *Group[M]) verifyCopy(ctx context.Context) error {
 		return nil
 	}
 	g.host.reporter.isStale.Notify()
-	for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
-		var err error
-		cursor, _, err = current.state.VerifyContent(cursor, verifiedBytesPerPoll)
-		if g.recordDamage(err); err != nil || ctx.Err() != nil || g.GetDamage() != nil {
-			return nil //nolint:nilerr // runRepairs repairs it, and then calls this again.
-		}
+	err := current.state.VerifyAllContent(ctx)
+	if g.recordDamage(err); err != nil || g.GetDamage() != nil {
+		return nil //nolint:nilerr // runRepairs repairs it, and then calls this again.
 	}
-	err := g.machines.useCurrent(func(latest *machine[M]) error {
+	err = g.machines.useCurrent(func(latest *machine[M]) error {
 		if latest != current || g.machines.fetched.Load() != nil { // Its successor may need the replaced ones.
 			return nil
 		}

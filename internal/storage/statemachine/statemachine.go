@@ -57,6 +57,8 @@ type StateMachine interface {
 	VerifyFiles(cursor string, maxBytes int64) (next string, readBytes int64, err error)
 	// VerifyContent is VerifyFiles for the comparison of all keys with their digests. next is past any damage.
 	VerifyContent(cursor string, maxBytes int64) (next string, readBytes int64, err error)
+	// VerifyAllContent is a whole such pass on several cores, which ends at the first damage.
+	VerifyAllContent(ctx context.Context) error
 	// IsMigrating reports whether it has content of an earlier format, on whose digests the replicas have not agreed.
 	IsMigrating() bool
 	// AwaitsComparison reports whether no majority is known to have the same such content. It must then not serve.
