@@ -10,7 +10,7 @@ win. With five shards there were 28 handovers and 8.7 s of stalls in 25 s.
 **Fix.** A replica offers to campaign only while it hears a majority of the voters. That applies to every reason for a handover. The tester's script then showed no
 handover and no stall in 25 s.
 
-**Limit.** A replica cannot tell that peers which it hears no longer hear it, so one-way links to most of its peers can still cause such handovers.
-`TestLeaderDoesNotHandOverToAPreferredReplicaThatNoQuorumHears` is expected to fail.
+**One-way links.** That fix missed a replica that hears peers which no longer hear it. Each status now says whether its sender hears the recipient,
+and only those peers count.
 
-**Test.** `TestLeaderDoesNotHandOverToAPreferredReplicaThatReachesNoQuorum`.
+**Tests.** `TestLeaderDoesNotHandOverToAPreferredReplicaThatReachesNoQuorum` and `TestLeaderDoesNotHandOverToAPreferredReplicaThatNoQuorumHears`.

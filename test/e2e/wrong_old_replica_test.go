@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -19,7 +20,11 @@ import (
 
 // editSecondServerStore changes the stopped replica of shard 0 on server 2, and leaves all block checksums valid.
 func editSecondServerStore(t *testing.T, directory string, edit func(*pebble.DB)) {
-	storePath := filepath.Join(directory, "server-2/shard-0/state-0")
+	editServerStore(t, directory, 2, edit)
+}
+
+func editServerStore(t *testing.T, directory string, serverID int, edit func(*pebble.DB)) {
+	storePath := filepath.Join(directory, fmt.Sprintf("server-%d/shard-0/state-0", serverID))
 	database, err := pebble.Open(storePath, &pebble.Options{DisableWAL: true})
 	require.NoError(t, err)
 	edit(database)
@@ -58,6 +63,20 @@ func TestAReplicaWhoseOlderDataLacksACatalogEntryDeniesNoSavedStep(t *testing.T)
 	cluster := startCluster(t, localcluster.Config{Directory: extractArchiveWithoutSecondCatalog(t)})
 	require.Equal(t, http.StatusOK, waitForOldSnapshot(t, cluster.Servers[1]))
 	cluster.startCommand(t, "cluster", "scrub", "--fast").requireExit(1) // It returns once the conflict is known.
+	require.Equal(t, http.StatusOK, waitForOldSnapshot(t, cluster.Servers[1]))
+}
+
+// No replica can compute its digests, so none can be compared.
+func TestOlderDataWithARecordThatIsCorruptEverywhereStillServesTheOthers(t *testing.T) {
+	t.Parallel()
+	directory := extractArchive(t, "format-5.zip")
+	for serverID := 1; serverID <= 3; serverID++ {
+		editServerStore(t, directory, serverID, func(database *pebble.DB) {
+			keys := listStoredKeys(t, database, 'r')
+			require.NoError(t, database.Set(keys[len(keys)-1], []byte("corrupt"), pebble.NoSync))
+		})
+	}
+	cluster := startCluster(t, localcluster.Config{Directory: directory})
 	require.Equal(t, http.StatusOK, waitForOldSnapshot(t, cluster.Servers[1]))
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,9 +38,11 @@ func hasFile(fs vfs.FS, path string) bool {
 func (r *replica) mayLackKey() bool { return hasFile(r.fs, r.machine.directory+missingKeyMarker) }
 
 // deleteKey removes a record, summary, message or digest that every replica has applied. Half are of the last steps.
+// Half of the messages lose their digest too.
 func (s *Simulation) deleteKey(r *replica) bool {
 	var keys [][]byte
-	prefix := drawElement(s, []string{"r", "r", "r", "r", "s", "u", "u", "v", "w", "x", "nz"})
+	prefix, losesDigest := strings.CutSuffix(
+		drawElement(s, []string{"r", "r", "r", "r", "s", "u", "u+", "v", "w", "x", "nz"}), "+")
 	for request := (&pb.PageRequest{Start: []byte(prefix), End: []byte(prefix + "\xff\xff")}); ; {
 		page := must(r.machine.ReadPage(request))
 		if keys, request.Start = append(keys, page.Keys...), page.End; bytes.Equal(page.End, request.End) {
@@ -67,6 +70,10 @@ func (s *Simulation) deleteKey(r *replica) bool {
 	r.reopenMachine(func() {
 		options := &pebble.Options{FS: r.fs, DisableWAL: true, DisableAutomaticCompactions: true, Logger: quietLogger{}}
 		database := must(pebble.Open(r.machine.directory, options))
+		if losesDigest {
+			const messageBucketBytes = 21
+			check(database.Delete(append([]byte("x"), key[1:messageBucketBytes]...), pebble.NoSync))
+		}
 		check(errors.Join(database.Delete(key, pebble.NoSync), database.Flush(), database.Close()))
 	})
 	check(datadir.ReplaceFile(r.fs, r.machine.directory+missingKeyMarker, nil))

@@ -11,7 +11,11 @@ var plantedBugs = slices.Concat(plantedCoreBugs, plantedRemoteBugs, plantedVersi
 var plantedCoreBugs = []plantedBug{
 	{
 		"missing keys: unverified inbox", "storage/store/messages.go",
-		"reader.run.rewindGeneration, ranges...)", "reader.run.rewindGeneration, ranges[:0]...)", "wrong inbox",
+		"reader.passedRanges[prefixMessage]...)", "reader.passedRanges[prefixMessage][:0]...)", "wrong inbox",
+	},
+	{
+		"missing keys: unverified total", "storage/store/digesttotal.go",
+		"if len(results) == 0 {", "if len(results) >= 0 {", "wrong inbox",
 	},
 	{
 		"missing keys: unverified clocks", "storage/store/runcache.go",
