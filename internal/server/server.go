@@ -141,6 +141,7 @@ func Run(ctx context.Context, config Config) error {
 		ConnContext:       transport.WithSocket,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 	}
+	httpServer.Handler = announceUpgrade(host, cluster.GetShardCount(), httpServer.Handler)
 	defer httpServer.Close()
 	go func() { stopNode(httpServer.Serve(listener.HTTP)) }()
 

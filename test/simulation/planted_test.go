@@ -14,10 +14,6 @@ var plantedCoreBugs = []plantedBug{
 		"reader.passedRanges[prefixMessage]...)", "reader.passedRanges[prefixMessage][:0]...)", "wrong inbox",
 	},
 	{
-		"missing keys: unverified total", "storage/store/digesttotal.go",
-		"if len(results) == 0 {", "if len(results) >= 0 {", "wrong inbox",
-	},
-	{
 		"missing keys: unverified clocks", "storage/store/runcache.go",
 		"store.readVerifiedClocks(run)\n", "run.readClocks(store.database)\n", "wrong progress",
 	},

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"net/http"
 	"net/http/httptrace"
@@ -15,6 +16,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -56,6 +58,8 @@ type Client struct {
 	lastServer atomic.Pointer[string]
 	// follower is nil without FollowServers.
 	follower *serverFollower
+
+	upgradeNotice sync.Once
 }
 
 // New returns a client for one or more HOST:PORT addresses.
@@ -109,7 +113,7 @@ type request struct {
 	acceptsCompression bool
 	// firstServer, unless "", is asked before the server that answered last.
 	firstServer string
-	// hasAdvanced is set by readBody or by an interim response, to restart the timeout.
+	// hasAdvanced is set by readBody, an interim response or an upgrading server, to restart the timeout.
 	hasAdvanced bool
 	// maxRestartCount, unless 0, bounds those restarts, for a request whose attempts cannot build on each other.
 	maxRestartCount int
@@ -229,6 +233,10 @@ func (client *Client) sendAttempt(
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNoContent {
 		request.responseHeader = response.Header
 		return request.readBody(timedReader{response.Body, timer})
+	}
+	if response.StatusCode == http.StatusServiceUnavailable && response.Header.Get(api.UpgradingHeader) != "" {
+		request.hasAdvanced = true
+		client.upgradeNotice.Do(func() { slog.Info("waiting while the servers upgrade an earlier release's data") })
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // a partial body fails to parse
 	var failure api.ErrorResponse

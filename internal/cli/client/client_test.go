@@ -70,6 +70,22 @@ func TestTimeoutNamesTheFailureOfEachServer(t *testing.T) {
 	require.ErrorContains(t, err, client.getServers()[1]+": refused as unavailable")
 }
 
+func TestTimeoutDoesNotRunWhileTheServerUpgradesItsData(t *testing.T) {
+	const timeout = 200 * time.Millisecond
+	var requestCount atomic.Int64
+	client := newTestClient(t, func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) <= 3 {
+			time.Sleep(timeout)
+			writer.Header().Set(api.UpgradingHeader, "true")
+		}
+		http.Error(writer, `{"error":{"code":"unavailable"}}`, http.StatusServiceUnavailable)
+	})
+	client.Timeout = timeout
+	_, err := client.GetCluster(t.Context())
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.Greater(t, requestCount.Load(), int64(3))
+}
+
 func TestAttemptsAfterTheTimeoutGetNoLonger(t *testing.T) {
 	client := newTestClient(t, serveNothing, serveNothing, serveNothing)
 	client.Timeout, client.inactivityTimeout = 0, 20*time.Millisecond

@@ -5,6 +5,8 @@ import "fmt"
 const (
 	// VersionHeader has Version in every response, and in every request of a command. Other clients need not send it.
 	VersionHeader = "Outstep-Api-Version"
+	// UpgradingHeader marks the responses of a server that must read an earlier release's data before it serves it.
+	UpgradingHeader = "Outstep-Upgrading"
 	// Version identifies what a command and a server expect of each other. Raise it whenever either side of the
 	// previous release would misread or ignore something that matters, such as a new setting or record section.
 	// The releases before version 1 announce none.

@@ -59,7 +59,9 @@ func (service *Service) Run(ctx context.Context) {
 	go service.standbys.followRoster(ctx)
 	for backoff := routing.NewRequestBackoff(); ctx.Err() == nil; {
 		if term, isLeader, changed := service.group.GetLeadership(); isLeader {
-			slog.Info("coordinator stopped", "term", term, "cause", service.coordinateTerm(ctx, term))
+			if _, isServing := service.group.GetStateMachine(); isServing {
+				slog.Info("coordinator stopped", "term", term, "cause", service.coordinateTerm(ctx, term))
+			}
 			backoff.Wait(ctx)
 		} else {
 			contexts.Receive(ctx, changed)

@@ -159,6 +159,7 @@ func checkRestoreAfterMove(t *testing.T) {
 		c.start(id)
 	}
 	c.expected[0] = expected
+	recoverShards(t, c.nodes[1].host) // The copies list node 3 as a voter, and its log is gone.
 	c.writeUntilPlacedOn(1, 2, 4)
 	c.waitUntil("node 3 has no replica", func() bool { return c.nodes[3].host.GetGroup(0) == nil })
 	c.requireConverged()
