@@ -13,7 +13,8 @@ func announceUpgrade(host *replica.Host[*store.Store], shardCount int, next http
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		for shard := range shardCount {
 			local, exists := host.GetHandle(shard).GetLocalStateMachine()
-			if exists && local.AwaitsComparison() && local.GetDigestReport().GetIsIncomplete() && local.GetDamage() == nil {
+			if exists && local.AwaitsComparison() && local.GetDigestReport().GetIsIncomplete() &&
+				local.GetDamage() == nil {
 				writer.Header().Set(api.UpgradingHeader, "true")
 			}
 		}

@@ -44,7 +44,8 @@ func listStoredKeys(t *testing.T, database *pebble.DB, prefix byte) (keys [][]by
 // waitForOldSnapshot returns the first status code other than 503.
 func waitForOldSnapshot(t *testing.T, server *localcluster.Process) (statusCode int) {
 	waitUntil(t, server.Name+" answers", func() bool {
-		statusCode, _ = fetchURL(t, http.DefaultTransport, "http://"+server.Address+"/v1/runs/completed/snapshots/1", nil)
+		url := "http://" + server.Address + "/v1/runs/completed/snapshots/1"
+		statusCode, _ = fetchURL(t, http.DefaultTransport, url, nil)
 		return statusCode != http.StatusServiceUnavailable
 	})
 	return statusCode

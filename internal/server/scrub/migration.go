@@ -80,7 +80,8 @@ func (scrubber *Scrubber) compareSums(
 	for sum, nodeIDs := range nodeIDsBySum {
 		if agreed := (&pb.DigestSum{Id: request.id, Sum: sum}); 2*len(nodeIDs) > voterCount {
 			agreed.IsContested = len(nodeIDs) < voterCount
-			scrubber.config.Storage.Propose(shard, &pb.Command{Kind: &pb.Command_ConfirmDigests{ConfirmDigests: agreed}})
+			scrubber.config.Storage.Propose(shard,
+				&pb.Command{Kind: &pb.Command_ConfirmDigests{ConfirmDigests: agreed}})
 		}
 	}
 	switch {

@@ -170,7 +170,7 @@ func (l *Log) RetireRaftID() error {
 }
 
 // clearRaftID also clears the retired ids unless isComplete, which means that no write is known to be lost. Otherwise
-// the log is a copy. That applies to its earlier ids too, since the original may have joined an epoch that followed them.
+// the log is a copy. That applies to its earlier ids too, since the original may have joined a later epoch.
 func clearRaftID(state *pb.ReplicaState, isComplete bool) *pb.ReplicaState {
 	state = proto.CloneOf(state)
 	if !isComplete {

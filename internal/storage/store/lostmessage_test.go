@@ -55,7 +55,8 @@ func TestReadMessages_OmitsNoMessageThatIsLostTogetherWithItsDigest(t *testing.T
 // openWithMessageInEachRecord has agents that send to each other.
 func openWithMessageInEachRecord(t testing.TB, agentCount int, lastStep world.Step) *Store {
 	store := openStore(t, makeConfig(vfs.NewMem()))
-	applyCommands(t, store, makeCreate(testUID, agentCount, 0, 100_000), makeSave(testUID, makeSteps(agentCount, 0, 0, 1)...))
+	applyCommands(t, store, makeCreate(testUID, agentCount, 0, 100_000),
+		makeSave(testUID, makeSteps(agentCount, 0, 0, 1)...))
 	for step := world.Step(1); step <= lastStep; step++ {
 		records := makeSteps(agentCount, step, step, 1)
 		for index := range records {
