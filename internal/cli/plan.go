@@ -49,6 +49,9 @@ func newPlanCommand() *cobra.Command {
 	flags.IntSliceVar(&options.Lookaheads, "lookaheads", nil,
 		"compare these values `N,...` of lookahead at the highest slot count "+
 			"(default: 1, 2, 4, 8, 32 and the scenario's, if it has one)")
+	flags.IntVar(&options.TickStepCount, "tick-steps", 0,
+		"also compare with a loop that has one barrier for each tick, if you ported a tick as `N` steps")
+	command.MarkFlagsMutuallyExclusive("gpus", "tick-steps")
 	redrawShare := flags.String("redraw-share", "",
 		"share `F` of the log-latency variance that an extra call draws again")
 	flags.BoolVar(&options.IncludeTrials, "trials", true, "also try hedging and prediction at the highest slot count")
@@ -61,6 +64,11 @@ func newPlanCommand() *cobra.Command {
 		if err := checkPlanOptions(options); err != nil {
 			return err
 		}
+		if flags.Changed("tick-steps") {
+			if err := checkRange("tick-steps", options.TickStepCount, 1, world.MaxStep); err != nil {
+				return err
+			}
+		}
 		if *redrawShare != "" {
 			scenarioSource.overrides = append(scenarioSource.overrides, "model.stub.redraw_share="+*redrawShare)
 		}
@@ -72,6 +80,9 @@ func newPlanCommand() *cobra.Command {
 			return err
 		}
 		options.Model, options.TimeScale, options.RedrawShare = loaded.Spec.Model, loaded.TimeScale, loaded.RedrawShare
+		if options.TickStepCount > 0 && loaded.Backend.HasGPU() {
+			return newInputError("--tick-steps needs a backend without a GPU")
+		}
 		options.Backend, options.StepCount = loaded.Backend, int(loaded.Spec.Steps-loaded.Spec.FirstStep)
 		options.Prices, err = parsePrices(*prices)
 		if err != nil {

@@ -81,6 +81,9 @@ func printForecasts(writer io.Writer, plan *planner.Plan, settings backend.Setti
 	if !settings.HasGPU() {
 		header = append(header, "PINNED LOCKSTEP", "SHARED LOCKSTEP", "CLUSTER RULE")
 	}
+	if plan.Forecasts[0].TickLoopSeconds > 0 {
+		header = append(header, "TICK LOOP")
+	}
 	rows := [][]string{header}
 	for _, forecast := range plan.Forecasts {
 		row := []string{
@@ -91,6 +94,7 @@ func printForecasts(writer io.Writer, plan *planner.Plan, settings backend.Setti
 		for _, seconds := range []float64{
 			forecast.BestLockstepSeconds,
 			forecast.PinnedLockstepSeconds, forecast.SharedLockstepSeconds, forecast.ClusterRuleSeconds,
+			forecast.TickLoopSeconds,
 		} {
 			row = append(row, formatBaseline(seconds, forecast.WallSeconds))
 		}

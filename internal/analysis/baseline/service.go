@@ -93,7 +93,8 @@ func (service Service) CompareTimes(times Times) Comparison {
 	}
 }
 
-// ConvertClusterRule returns the seconds for a result of SimulateClusterRule, which gets the hits of SharedLockstep.
+// ConvertClusterRule returns the seconds for a result of SimulateClusterRule or ComputeTickLoop, which get the hits of
+// SharedLockstep.
 func (comparison Comparison) ConvertClusterRule(duration time.Duration) float64 {
 	return max(duration.Seconds()*comparison.sweepLatencyFactor, comparison.minSweepSeconds)
 }

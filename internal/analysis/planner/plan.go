@@ -44,6 +44,8 @@ type Options struct {
 	IncludeTrials bool
 	// Lookaheads lists the values, from 1 to world.MaxSkew, whose costs the plan compares.
 	Lookaheads []int
+	// TickStepCount, unless 0, adds the baseline of baseline.ComputeTickLoop.
+	TickStepCount int
 	// Usage is from UsageRecorder.ExtrapolateUsage, and Prices has the price of one unit by usage name.
 	Usage  []Usage
 	Prices map[string]float64
@@ -86,6 +88,7 @@ type Forecast struct {
 	ReversingLockstepSeconds float64 `json:"reversing_lockstep_seconds"`
 	BestLockstepSeconds      float64 `json:"best_lockstep_seconds"`
 	ClusterRuleSeconds       float64 `json:"cluster_rule_seconds"`
+	TickLoopSeconds          float64 `json:"tick_loop_seconds,omitzero"`
 	// Cost includes the extra calls. It is nil without prices.
 	Cost *Cost `json:"cost"`
 }
@@ -189,7 +192,8 @@ func (plan *Plan) extrapolateTotals(stepCount int) {
 		forecast := &plan.Forecasts[index]
 		scaleOutcome(&forecast.Outcome)
 		scaleValues(factor, &forecast.LowerBoundSeconds, &forecast.PinnedLockstepSeconds, &forecast.BestLockstepSeconds,
-			&forecast.SharedLockstepSeconds, &forecast.ReversingLockstepSeconds, &forecast.ClusterRuleSeconds)
+			&forecast.SharedLockstepSeconds, &forecast.ReversingLockstepSeconds, &forecast.ClusterRuleSeconds,
+			&forecast.TickLoopSeconds)
 	}
 	for index := range plan.Trials {
 		scaleOutcome(&plan.Trials[index].Outcome)
@@ -218,6 +222,13 @@ func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, o
 			})
 		}
 	}
+	var tickLoopTimes []time.Duration
+	if options.TickStepCount > 0 {
+		group.Go(func() error {
+			tickLoopTimes = baseline.ComputeTickLoop(trace, options.TickStepCount, options.SlotCounts...)
+			return nil
+		})
+	}
 	var comparisons []baseline.Comparison
 	group.Go(func() error {
 		comparisons = service.CompareTrace(trace, options.SlotCounts...)
@@ -233,6 +244,9 @@ func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, o
 			forecast.BestLockstepSeconds = comparison.BestLockstep
 			if hasClusterRule {
 				forecast.ClusterRuleSeconds = comparison.ConvertClusterRule(clusterRuleTimes[index])
+			}
+			if tickLoopTimes != nil {
+				forecast.TickLoopSeconds = comparison.ConvertClusterRule(tickLoopTimes[index])
 			}
 			forecast.Progress = forecast.tracker.ComputeProgress(comparison.Capacity)
 		}
