@@ -76,6 +76,19 @@ many servers omit the usage only from streams, so `stream` could silently disabl
 - A cut to an unusual count that is smaller than the noise of the predictions. Another text of that length could have that count, and only the server's tokenizer knows.
   `TestCompletion_AcceptsNoCutAtALoweredContext` has one, and is expected to fail.
 
+**Bounding what remains.** A shift was never noticed while the prompts kept their size, so a whole run could be cut. Three changes bound that.
+
+| Change | What it closes | Cost |
+| --- | --- | --- |
+| Status 500, 502 or 503 resets the measurements, like a lost connection | A restart behind a gateway | At most one search a minute |
+| So do 5 s without a call, after at least 50 calls | A restart during a pause, which no call notices | At most one search for 50 calls |
+| An audit after every 100 replies that relied on a measurement. It is padding of the size that they relied on, and a cut pauses the run. | Any other shorter context, late. With a share s of short servers, after 100 / s replies of a worker on average. | 1% more calls, about 2% more prompt tokens |
+
+The audit first reset the measurements instead of pausing. In a mixed pool the next probe then reaches a long server and restores them, so it must pause, and the user must name the
+shortest context. It begins with a random number, since a server that omits cached tokens would report a constant prompt as cut. A marker at the start of each prompt, which the reply must
+repeat, was rejected by reasoning: it changes every record, small models fail at it, and servers keep the first tokens.
+
+No design closes the rest at today's cost. The two servers send identical bytes for every request up to the cut one, so only a further call after that reply can tell them apart.
 For one server whose context is lowered, a probe sent after each reply would decide both. It doubles the bill of sequential calls. Concurrent calls could share one,
 but each would wait for it, which doubles every step's latency; that was not built. For different contexts behind one URL and one model name, no probe decides a shift: the
 probe may reach the longer context and nothing names the server. Only `context_tokens` closes that case. A server that drops whole blocks, as llama.cpp once did, passes the exact test, since

@@ -57,7 +57,10 @@ edits would differ from its origin under a nondeterministic model.
 A test by another model found that a fork that began during a gateway's fallback kept the fallback as its first name, beside copied steps of the
 right model. A fork with `reuse` now inherits its origin's names, for any URL. The same test extended a fork after an edit of the code, and got the
 old version's steps without any call, so a resubmission now repeats the fork's one call. A bare `resume` does not, since it also follows every budget pause.
-An ordinary run that begins during a fallback still treats the right model as the outage, until `served_models` lists it.
+An ordinary run that began during a fallback treated the right model as the outage. No name tells a fallback from an alias: llama.cpp answers with a file's
+path. Letting the requested name replace an earlier one would mix two models without consent. But LiteLLM 1.117 declares a fallback in two headers, which now make it an
+outage from the first reply on. A run through the real gateway showed that this was not enough: a stream that breaks before its first text falls back after the
+headers were sent, and all 72 steps were saved from the wrong model. Its first chunk then names the requested model and its text another, which now counts too. Other gateways remain open.
 
 ## The Python hash
 

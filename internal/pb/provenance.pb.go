@@ -280,8 +280,10 @@ type Responder struct {
 	ServiceVersion string                 `protobuf:"bytes,2,opt,name=service_version,json=serviceVersion,proto3" json:"service_version,omitempty"`
 	RequestedModel string                 `protobuf:"bytes,3,opt,name=requested_model,json=requestedModel,proto3" json:"requested_model,omitempty"`
 	ServedModel    string                 `protobuf:"bytes,4,opt,name=served_model,json=servedModel,proto3" json:"served_model,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A gateway has declared that served_model answered in place of requested_model.
+	IsFallback    bool `protobuf:"varint,110,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Responder) Reset() {
@@ -342,6 +344,13 @@ func (x *Responder) GetServedModel() string {
 	return ""
 }
 
+func (x *Responder) GetIsFallback() bool {
+	if x != nil {
+		return x.IsFallback
+	}
+	return false
+}
+
 var File_outstep_v1_provenance_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_provenance_proto_rawDesc = "" +
@@ -372,13 +381,15 @@ const file_outstep_v1_provenance_proto_rawDesc = "" +
 	"\fserved_model\x18\x03 \x01(\tR\vservedModel\x12%\n" +
 	"\x0eis_alternative\x18\x04 \x01(\bR\risAlternative\x12\x1d\n" +
 	"\n" +
-	"may_change\x18\x05 \x01(\bR\tmayChange\"\x9f\x01\n" +
+	"may_change\x18\x05 \x01(\bR\tmayChange\"\xc0\x01\n" +
 	"\tResponder\x12\x1d\n" +
 	"\n" +
 	"url_digest\x18\x01 \x01(\x06R\turlDigest\x12'\n" +
 	"\x0fservice_version\x18\x02 \x01(\tR\x0eserviceVersion\x12'\n" +
 	"\x0frequested_model\x18\x03 \x01(\tR\x0erequestedModel\x12!\n" +
-	"\fserved_model\x18\x04 \x01(\tR\vservedModelB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\fserved_model\x18\x04 \x01(\tR\vservedModel\x12\x1f\n" +
+	"\vis_fallback\x18n \x01(\bR\n" +
+	"isFallbackB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_provenance_proto_rawDescOnce sync.Once

@@ -14,7 +14,7 @@ func (task *task) buildResponder(result *model.Result) *pb.Responder {
 	return &pb.Responder{
 		UrlDigest: digests[uint(task.URLIndex)%uint(len(digests))], ServiceVersion: result.ServiceVersion,
 		RequestedModel: model.ShortenSourceName(result.RequestedModel),
-		ServedModel:    model.ShortenSourceName(result.ServedModel),
+		ServedModel:    model.ShortenSourceName(result.ServedModel), IsFallback: result.IsFallback,
 	}
 }
 

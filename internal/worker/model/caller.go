@@ -89,6 +89,8 @@ type Result struct {
 	// With kind openai, RequestedModel is the rendered model.openai.model, and ServedModel is the name in the
 	// response, which may be empty.
 	RequestedModel, ServedModel string
+	// IsFallback is set if a gateway has declared that ServedModel is another model than the requested one.
+	IsFallback bool
 	// ServiceVersion is the Outstep-Service-Version header, or empty.
 	ServiceVersion string
 	// InputDigest is world.ComputeDigest of the request body.

@@ -19,6 +19,9 @@ const completionsPath = "chat/completions"
 // bodyRefusalStatuses are those of an error that the request's body has caused. A stream reports one under status 200.
 var bodyRefusalStatuses = []int{http.StatusOK, http.StatusBadRequest, http.StatusUnprocessableEntity}
 
+// gatewayStatuses are those with which a gateway reports that it cannot reach its server.
+var gatewayStatuses = []int{http.StatusInternalServerError, http.StatusBadGateway, http.StatusServiceUnavailable}
+
 func getCompletionURL(base *url.URL) *url.URL {
 	rooted := *base
 	if rooted.Path == "" {
@@ -44,6 +47,8 @@ func (caller *Caller) callCompletions(
 	var body []byte
 	contexts := target.getContexts(attempt.ModelAddress)
 	if pending != nil {
+		contexts.BeginCall(time.Now())
+		defer func() { contexts.EndCall(time.Now()) }()
 		defer pending.EndProbe()
 		defer func() { result.RequestedModel = pending.RequestedModel }()
 		attempt.waitForProbes(ctx, func(mayWait bool) <-chan struct{} {
@@ -62,7 +67,8 @@ func (caller *Caller) callCompletions(
 	if failure != nil {
 		if failure.Outcome == pb.Outcome_OUTCOME_UNREACHABLE {
 			contexts.ResetBounds()
-		} else if failure.Status == 0 && ctx.Err() == nil { // The connection was lost.
+		} else if failure.Status == 0 && ctx.Err() == nil || slices.Contains(gatewayStatuses, failure.Status) {
+			// The connection to the server was lost, or that of its gateway.
 			target.resetLimiter.Do(contexts.ResetBounds)
 		}
 		explainErrorResponse(target, pending, failure)
@@ -92,6 +98,12 @@ func (caller *Caller) callCompletions(
 		return Result{}, failure
 	}
 	result.Usage, result.ServedModel = usage, pending.ServedModel
+	if name := target.readFallback(received.header); name != "" && name != pending.RequestedModel {
+		result.IsFallback = true
+		if result.ServedModel == "" || result.ServedModel == pending.RequestedModel {
+			result.ServedModel = name
+		}
+	}
 	result.ServiceVersion = target.readServiceVersion(received.header)
 	return result, nil
 }

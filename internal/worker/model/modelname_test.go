@@ -1,6 +1,8 @@
 package model
 
 import (
+	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +38,27 @@ func TestCompletion_NamesTheRequestedModelAfterAFailure(t *testing.T) {
 	result, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
 	require.Error(t, err)
 	require.Equal(t, spec.Model.Openai.Model, result.RequestedModel)
+}
+
+func TestCompletion_ReportsAFallbackThatLiteLLMDeclares(t *testing.T) {
+	for _, test := range []struct {
+		fallbackCount, group, bodyName, expectedName string
+		isFallback                                   bool
+	}{
+		{"0", "alias", "large", "large", false},
+		{"1", "large", "large", "large", false}, // another deployment of the same model
+		{"1", "small", "small-2027", "small-2027", true},
+		{"2", "small", "large", "small", true},
+	} {
+		spec := newCompletionSpec(startService(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("x-litellm-attempted-fallbacks", test.fallbackCount)
+			writer.Header().Set("x-litellm-model-group", test.group)
+			fmt.Fprint(writer, formatCompletion(greeting, fmt.Sprintf(`"model":%q`, test.bodyName)))
+		}).URL)
+		spec.Model.Openai.Model = "large"
+		result, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+		require.NoError(t, err)
+		require.Equal(t, test.isFallback, result.IsFallback, test)
+		require.Equal(t, test.expectedName, result.ServedModel, test)
+	}
 }

@@ -2,9 +2,15 @@ package model
 
 import (
 	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/test/openaitest"
 )
 
 func TestCompletion_AcceptsNoPromptCutToAUsualContextAfterItIsLowered(t *testing.T) {
@@ -87,4 +93,78 @@ func TestCompletion_AcceptsModelsThatAlternateBehindOneURL(t *testing.T) {
 		}
 		require.LessOrEqual(t, server.callCount, stepCount+20, "period %d", period)
 	}
+}
+
+// A reply that outgrows the context has the usual counts, so only an audit can find these servers.
+func TestCompletion_AnAuditFindsAShorterContextThatOnlyRepliesOutgrow(t *testing.T) {
+	for _, name := range []string{"Clamps", "ReservesMaxTokens", "KeepsHalf", "HalvesRepeatedly"} {
+		for _, shortShare := range []float64{1, 0.5} {
+			server := &contextServer{policy: cutPolicies[name], contextTokens: 1 << 20, replyTokens: 200}
+			caller, attempt := newTestCaller(t, server.start(t), nil), newTextAttempt(testPhrases[0], 100)
+			requireWholeReply(t, attempt, caller)
+			random, shortTokens := rand.New(rand.NewPCG(1, 3)), server.originalTokens+testMaxTokens
+			server.replyTokens = testMaxTokens
+			server.onRequest = func(bool) {
+				if server.contextTokens = 1 << 20; random.Float64() < shortShare {
+					server.contextTokens = shortTokens
+				}
+			}
+			var failure *Error
+			for step := 0; failure == nil; step++ {
+				require.LessOrEqual(t, step, int(100/shortShare/shortShare), "%s, share %v", name, shortShare)
+				_, failure = runStep(t, attempt, caller)
+			}
+			require.Equal(t, pb.Outcome_OUTCOME_FATAL, failure.Outcome)
+			require.Contains(t, failure.Message, "recently saved replies may be cut")
+		}
+	}
+}
+
+func TestCompletion_AuditsOfAConstantContextCostOneCallInAHundred(t *testing.T) {
+	for name, policy := range cutPolicies {
+		for _, contextTokens := range []int{2048, 1 << 20} {
+			server := &contextServer{policy: policy, contextTokens: contextTokens, replyTokens: 100}
+			caller, attempt := newTestCaller(t, server.start(t), nil), newTextAttempt(testPhrases[0], 130)
+			requireWholeReply(t, attempt, caller)
+			server.callCount = 0
+			for range 200 {
+				requireWholeReply(t, attempt, caller)
+			}
+			require.Equal(t, 202, server.callCount, "%s, context %d", name, contextTokens)
+		}
+	}
+}
+
+func TestCompletion_MeasuresTheContextAgainAfterARestartBehindAGateway(t *testing.T) {
+	server := &contextServer{policy: cutPolicies["Clamps"], contextTokens: 1 << 20, replyTokens: 200}
+	var isDown atomic.Bool
+	gateway := openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
+		if isDown.Swap(false) {
+			writer.WriteHeader(http.StatusBadGateway)
+		} else {
+			server.respond(writer, request)
+		}
+	})
+	spec, attempt := server.start(t), newTextAttempt(testPhrases[0], 200)
+	spec.Model.Urls[0] = startService(t, gateway.ServeHTTP).URL + "/v1"
+	caller := newTestCaller(t, spec, nil)
+	requireWholeReply(t, attempt, caller)
+	isDown.Store(true)
+	_, failure := runStep(t, attempt, caller)
+	require.Equal(t, http.StatusBadGateway, failure.Status)
+	server.contextTokens = server.originalTokens + 100
+	requireTruncationError(t, attempt, caller)
+}
+
+func TestCompletion_MeasuresTheContextAgainAfterAPause(t *testing.T) {
+	server := &contextServer{policy: cutPolicies["Clamps"], contextTokens: 1 << 20, replyTokens: 200}
+	caller, attempt := newTestCaller(t, server.start(t), nil), newTextAttempt(testPhrases[0], 200)
+	for range 50 {
+		requireWholeReply(t, attempt, caller)
+	}
+	contexts := caller.endpoints.states[0].getContexts("")
+	contexts.BeginCall(time.Now())
+	contexts.EndCall(time.Now().Add(-time.Minute))
+	server.contextTokens = server.originalTokens + 100
+	requireTruncationError(t, attempt, caller)
 }

@@ -24,7 +24,8 @@ func readStream(answer *http.Response, endsAtClose bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	body, err := openai.ReadStream(reader, endsAtClose)
+	body, laterModel, err := openai.ReadStream(reader, endsAtClose)
+	declareLateFallback(answer.Header, laterModel)
 	if err == nil && !endsAtClose {
 		defer time.AfterFunc(streamDrainTimeout, func() { answer.Body.Close() }).Stop()
 		_, _ = io.Copy(io.Discard, answer.Body)

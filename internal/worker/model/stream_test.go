@@ -215,3 +215,19 @@ func TestStream_AnErrorEventRefusesAProbe(t *testing.T) {
 	_, failure := runStep(t, newTestAttempt(), newTestCaller(t, spec, nil))
 	require.Nil(t, failure)
 }
+
+func TestStream_ReportsAFallbackOfLiteLLMAfterItsHeader(t *testing.T) {
+	for _, name := range []string{"large", "small"} {
+		spec := newCompletionSpec(startService(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "text/event-stream")
+			writer.Header().Set("x-litellm-model-name", "openai/large-2027")
+			writer.Header().Set("x-litellm-attempted-fallbacks", "0")
+			fmt.Fprint(writer, formatEvents(`{"model":"large","choices":[{"delta":{"role":"assistant"}}]}`,
+				`{"model":"`+name+`",`+greetingEvent[1:], stopEvent, usageEvent, "[DONE]"))
+		}).URL)
+		spec.Model.Openai.Model, spec.Model.Openai.Stream = "large", true
+		result, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+		require.NoError(t, err)
+		require.Equal(t, name == "small", result.IsFallback)
+	}
+}

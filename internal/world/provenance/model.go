@@ -72,6 +72,10 @@ func classifyModel(run *pb.Run, responder *pb.Responder) Decision {
 	if responder.GetServedModel() == "" {
 		return Save
 	}
+	if responder.GetIsFallback() &&
+		!slices.Contains(run.GetSpec().GetModel().GetOpenai().GetServedModels(), responder.GetServedModel()) {
+		return OtherModel
+	}
 	first, hasAlternative := findServedModels(run, responder)
 	isFull := len(run.GetProvenance().GetServedModels()) >= maxServedModelCount
 	if first == nil {

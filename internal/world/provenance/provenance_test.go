@@ -216,3 +216,13 @@ func TestAForkExpectsTheServedModelsOfItsOriginAtAnyURL(t *testing.T) {
 		require.Len(t, allowed.GetModelChanges(), 1)
 	}
 }
+
+func TestADeclaredFallbackIsAnOutageEvenAsTheFirstReply(t *testing.T) {
+	run, fallback := newRun(urlA), withModel(urlA, "large", "small")
+	fallback.IsFallback = true
+	require.Equal(t, OtherModel, Classify(run, fallback))
+	require.Contains(t, DescribeOutage(run, fallback), `as "small" instead of "large"`)
+	run.Spec.Model.Openai = &pb.OpenAI{ServedModels: []string{"small"}}
+	requireAdded(t, run, fallback, nil)
+	requireAdded(t, run, withModel(urlA, "large", "large"), atClocks(1, 2))
+}

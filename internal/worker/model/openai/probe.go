@@ -36,9 +36,9 @@ const (
 
 // probePlan is zero for an attempt that sends the original request.
 type probePlan struct {
-	paddingCount                  int64
-	hasShortPrompt, hasShortReply bool
-	// search is nil for a step probe and a short probe.
+	paddingCount                           int64
+	hasShortPrompt, hasShortReply, isAudit bool
+	// search is nil for a step probe, a short probe and an audit.
 	search *searchProbe
 }
 
@@ -61,6 +61,8 @@ func (pending *PendingStep) PlanProbe(windows *ContextWindows, mayWait bool) <-c
 	case state.stage == stageCutOrFixed:
 		pending.plan = probePlan{paddingCount: minPaddingCount, hasShortPrompt: true, hasShortReply: true}
 	case state.stage != stageNone && state.stage != stageUnmeasured:
+	case state.stage == stageNone && window.audit.replyCount >= auditPeriod:
+		pending.plan = window.planAudit()
 	case isMeasured || window.limitTokens > 0:
 	case window.searchProbeDone == nil:
 		if probe, ok := window.planSearchProbe(call, promptSize, pending.getMaxProbeSize(promptSize)); ok {

@@ -1,12 +1,17 @@
 package openai
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // checkProbe takes the usage of a probe. It never returns nil, because the reply to a padded prompt must not be saved.
 func (pending *PendingStep) checkProbe(tokens tokenCounts) error {
 	window, state, plan := pending.selectServedWindow(), pending.probe, pending.plan
 	isMisrouted := window != pending.window
-	if plan.search == nil {
+	if plan.isAudit && isMisrouted {
+		return state.buildError(stageNone, 0, 0)
+	} else if plan.search == nil && !plan.isAudit {
 		isMisrouted = state.modelDigest != computeModelDigest(pending.ServedModel)
 	}
 	shouldRepeat := pending.recordProbeRoute(isMisrouted)
@@ -21,6 +26,8 @@ func (pending *PendingStep) checkProbe(tokens tokenCounts) error {
 	defer window.mutex.Unlock()
 	count := window.getPromptCount(tokens)
 	switch {
+	case plan.isAudit:
+		return cmp.Or(window.checkAudit(plan.paddingCount, count), state.buildError(stageNone, 0, 0))
 	case plan.search != nil && !isMisrouted:
 		window.recordSearchProbe(*plan.search, count, pending.promptBounds)
 	case plan.search != nil || shouldRepeat:
@@ -98,6 +105,9 @@ func (pending *PendingStep) RecordFailure(failure ProbeFailure) error {
 		}
 	}
 	switch {
+	case plan.isAudit && failure != ProbeFailed:
+		pending.window.resetBounds()
+		return state.buildError(stageNone, 0, 0)
 	case plan.search != nil && failure != ProbeFailed:
 		return state.buildError(state.stage, state.prompt, state.reply)
 	case plan.hasShortPrompt && failure != ProbeFailed:

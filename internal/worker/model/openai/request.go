@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
@@ -195,6 +196,9 @@ func (pending *PendingStep) EncodeRequest() ([]byte, error) {
 		for index := range fields.Messages {
 			fields.Messages[index].Content = shortPrompt
 		}
+	}
+	if pending.plan.isAudit { // Some servers omit cached tokens from their count.
+		fields.Messages[0].Content = fmt.Sprint(rand.Uint32(), " ", shortPrompt)
 	}
 	fields.Messages[len(fields.Messages)-1].Content += strings.Repeat(paddingWord, int(pending.plan.paddingCount))
 	if pending.plan.hasShortReply {

@@ -32,16 +32,24 @@ type streamedCompletion struct {
 	textBytes                   int
 	finishReason                string
 	choiceError                 map[string]any
-	// textModel is the name in the first chunk that has both a name and text.
-	textModel string
+	// firstModel is the first name in any chunk, and textModel that in the first chunk that also has text.
+	firstModel, textModel string
 	// hasFinalUsage is set if a usage has come with or after finishReason.
 	hasFinalUsage bool
 }
 
 // ReadStream returns the body that the server would have sent without streaming. It stops at the event [DONE] or at an
-// error event. endsAtClose says that a lost connection looks like the end of reader.
-func ReadStream(reader io.Reader, endsAtClose bool) ([]byte, error) {
+// error event. endsAtClose says that a lost connection looks like the end of reader. laterModel is the model of the
+// text if an earlier chunk has named another one.
+func ReadStream(reader io.Reader, endsAtClose bool) (body []byte, laterModel string, err error) {
 	var completion streamedCompletion
+	if body, err = completion.readEvents(reader, endsAtClose); completion.textModel != completion.firstModel {
+		laterModel = completion.textModel
+	}
+	return body, laterModel, err
+}
+
+func (completion *streamedCompletion) readEvents(reader io.Reader, endsAtClose bool) ([]byte, error) {
 	for event, err := range sse.Read(reader, &sse.ReadConfig{MaxEventSize: maxStreamBytes}) {
 		data := []byte(strings.TrimSpace(event.Data))
 		var next chunk
@@ -98,7 +106,8 @@ func (completion *streamedCompletion) addChunk(next *chunk) error {
 		}
 	}
 	fields := &completion.fields
-	switch name, _ := next.Model.(string); {
+	name, _ := next.Model.(string)
+	switch completion.firstModel = cmp.Or(completion.firstModel, name); {
 	case name == "":
 	case completion.textBytes == previousBytes: // A gateway may name its alias in the chunks that it adds.
 		fields.Model = cmp.Or(fields.Model, any(name))

@@ -110,6 +110,7 @@ func (pending *PendingStep) checkCounts(window *contextWindow, call sample) erro
 		return state.buildError(stageUnmeasured, call.prompt, call.reply)
 	}
 	window.trend.addAccepted(call)
+	window.recordReliance(call)
 	return nil
 }
 

@@ -13,7 +13,7 @@ import (
 
 // checkUsage returns the error for a prompt and the members of its usage, in a worker that needs no measurement.
 func checkUsage(t *testing.T, windows *ContextWindows, prompt, usage string) error {
-	windows.getWindow("mock").keptTokens = 1 << 20
+	windows.getWindow("mock").contextBounds = contextBounds{keptTokens: 1 << 20}
 	adapter := newTestAdapter(t, "{{.Agent.Private.diary}}")
 	private := fmt.Appendf(nil, `{"diary":%q}`, prompt)
 	pending, err := adapter.PrepareStep(&world.Request{Step: 1, Agent: world.Agent{Private: private}}, "")

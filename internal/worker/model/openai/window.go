@@ -62,6 +62,7 @@ type contextBounds struct {
 	isCutCompared, isCutFixed bool
 	// hasRefused is set if the server has refused a search probe.
 	hasRefused bool
+	audit      auditState
 }
 
 // callHistory holds what the earlier calls say about the next.
@@ -132,11 +133,16 @@ func (window *contextWindow) mayBeFixedCount(count int64, bounds tokenBounds) bo
 
 // getMaxGrowth returns the most tokens that paddingCount words can add to a prompt.
 func (window *contextWindow) getMaxGrowth(paddingCount int64) int64 {
-	accepted := window.trend.accepted
-	if accepted.prompt > 0 && window.probed.predictsCount(accepted, accepted.prompt/16) { // A word is one token.
+	if window.isPaddingWordOneToken() {
 		return paddingCount*9/8 + countTolerance
 	}
 	return paddingCount*int64(len(paddingWord)) + countTolerance
+}
+
+// isPaddingWordOneToken reports whether a search probe has shown that.
+func (window *contextWindow) isPaddingWordOneToken() bool {
+	accepted := window.trend.accepted
+	return accepted.prompt > 0 && window.probed.predictsCount(accepted, accepted.prompt/16)
 }
 
 func (window *contextWindow) recordConfirmed(call sample) {

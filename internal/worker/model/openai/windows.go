@@ -1,6 +1,9 @@
 package openai
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // ContextWindows holds what is known of the contexts at one URL. It is safe for concurrent use.
 type ContextWindows struct {
@@ -9,6 +12,35 @@ type ContextWindows struct {
 
 	mutex            sync.Mutex
 	byRequestedModel map[string]*modelWindows
+	// runningCount calls have begun and not ended. The latest ended at endTime, and endedCount since an idle period.
+	runningCount, endedCount int
+	endTime                  time.Time
+}
+
+// No call notices a restart of the server while it has none, as during a pause. So the context is measured again after
+// minRestartTime without a call, but not so often that sparse calls would each pay for that.
+const (
+	minRestartTime      = 5 * time.Second
+	minCallsPerIdleTime = 50
+)
+
+// BeginCall precedes PlanProbe. EndCall must follow.
+func (windows *ContextWindows) BeginCall(now time.Time) {
+	windows.mutex.Lock()
+	defer windows.mutex.Unlock()
+	if windows.runningCount == 0 && windows.endedCount >= minCallsPerIdleTime &&
+		now.Sub(windows.endTime) >= minRestartTime {
+		windows.endedCount = 0
+		windows.resetAllBounds()
+	}
+	windows.runningCount++
+}
+
+// EndCall follows an attempt, whatever its outcome.
+func (windows *ContextWindows) EndCall(now time.Time) {
+	windows.mutex.Lock()
+	defer windows.mutex.Unlock()
+	windows.runningCount, windows.endedCount, windows.endTime = windows.runningCount-1, windows.endedCount+1, now
 }
 
 // modelWindows has a window for each model that has answered one requested name, as a gateway's fallback may.
@@ -41,6 +73,10 @@ func (models *modelWindows) recordReply(window *contextWindow, isRepeated bool) 
 func (windows *ContextWindows) ResetBounds() {
 	windows.mutex.Lock()
 	defer windows.mutex.Unlock()
+	windows.resetAllBounds()
+}
+
+func (windows *ContextWindows) resetAllBounds() {
 	for _, models := range windows.byRequestedModel {
 		models.expected.resetBounds() // It has no served name before the first response.
 		for _, window := range models.byServedModel {
