@@ -35,6 +35,7 @@ In that directory:
 
 porting.py adds long memory, conversations and a shared object. daily.py adds async and idle steps.
 remote.py has a bus, a phone call, a broadcast and a market, and city.py combines them with daily.py.
+talk.py adds conversations to daily.py, scenes.py has group scenes, and feed.py a social network.
 `
 
 const shadowWarning = `

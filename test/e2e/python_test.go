@@ -185,3 +185,41 @@ func TestPythonRemoteEffectPatterns(t *testing.T) {
 	}
 	run.runCommand("verify", "--rerun")
 }
+
+func TestPythonTalkGivesEachTranscriptToBothAgents(t *testing.T) {
+	directory, urlSetting := startPythonService(t, "talk.py", "--processes", "1")
+	run := getSharedCluster(t, 3).submitRun(t, filepath.Join(directory, "talk.yaml"), "--set", urlSetting,
+		"--set", "steps=21")
+	run.runCommand("wait")
+	talkedCounts := map[string]int{}
+	for _, record := range parseJSONLines[struct {
+		Private struct{ Memory []struct{ Kind, Text string } }
+	}](t, run.fetchBody("/snapshots/21")) {
+		for _, entry := range record.Private.Memory {
+			if entry.Kind == "talked" {
+				talkedCounts[entry.Text]++
+			}
+		}
+	}
+	require.NotEmpty(t, talkedCounts)
+	for turn, count := range talkedCounts {
+		require.Equal(t, 2, count, turn)
+	}
+}
+
+func TestPythonScenesLoseAndDuplicateNoGuest(t *testing.T) {
+	directory, urlSetting := startPythonService(t, "scenes.py")
+	run := getSharedCluster(t, 1).submitRun(t, filepath.Join(directory, "scenes.yaml"), "--set", urlSetting,
+		"--set", "steps=4")
+	var namesByStep [5][]string
+	for _, record := range parseJSONLines[struct {
+		Step   int
+		Public []struct{ Name string }
+	}](t, run.waitAndExport()) {
+		for _, guest := range record.Public {
+			namesByStep[record.Step] = append(namesByStep[record.Step], guest.Name)
+		}
+	}
+	require.NotEqual(t, namesByStep[0], namesByStep[4], "nobody has moved")
+	require.ElementsMatch(t, namesByStep[0], namesByStep[4])
+}

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from capacity import measure_concurrency, measure_empty_steps
-from town import measure_town
+from town import RADII, measure_town
 from workspace import Workspace
 
 MEASUREMENTS: dict[str, Callable[..., dict[str, object]]] = {
@@ -56,6 +56,7 @@ def create_parser() -> argparse.ArgumentParser:
             default=[default],
             help=f"default: {default}",
         )
+    town.add_argument("--example", nargs="+", choices=RADII, default=["daily"])
     town.add_argument(
         "--overlap",
         action="store_const",

@@ -15,7 +15,8 @@ from unittest import mock
 from lockstep import LockstepLoop
 from workspace import Workspace, require_equal
 
-SEED, RADIUS = 42, 1000
+SEED = 42
+RADII = {"daily": 1000, "talk": 1000, "scenes": 1, "feed": 1}  # city.py has that of daily.py
 
 
 def load_town(directory: Path, name: str) -> dict[str, Any]:
@@ -42,17 +43,20 @@ def measure_town(
     time_scale: float,
     lookahead: int,
     overlap: bool,
+    example: str,
 ) -> dict[str, object]:
     """Compare outstep with an in-process asyncio lockstep loop that has as many slots.
 
-    The town is daily.py, or city.py if lookahead is positive.
+    The town is `example`, or city.py if lookahead is positive.
     """
+    if lookahead and example != "daily":
+        sys.exit(f"--lookahead selects city.py, so --example cannot be {example}")
     os.environ["TIME_SCALE"] = str(time_scale)
-    name = "city" if lookahead else "daily"
+    name = "city" if lookahead else example
     town = load_town(workspace.directory, name)
-    loop = LockstepLoop(town["step"], town["create_agents"](), SEED, RADIUS, lookahead)
+    loop = LockstepLoop(town["step"], town["create_agents"](), SEED, RADII[example], lookahead)
 
-    settings = [f"seed={SEED}", f"radius={RADIUS}", f"steps={step_count}"]
+    settings = [f"seed={SEED}", f"radius={RADII[example]}", f"steps={step_count}"]
     if lookahead:
         settings += [f"lookahead={lookahead}", f"params.lookahead={lookahead}"]
     run_outstep = functools.partial(

@@ -9,6 +9,7 @@ from unittest import mock
 
 import city
 import daily
+import feed
 import porting
 import pytest
 import time_machine
@@ -150,3 +151,16 @@ def test_time_of_day_is_detected_in_every_zone(offset_hours: int, time_format: s
                 assert_step_is_pure(lambda _: {"output": time.strftime(time_format)}, REQUESTS[:1])
     finally:
         time.tzset()
+
+
+def test_feed_is_pure_and_a_user_reads_each_post_once() -> None:
+    posts = [{"step": number, "text": "Rain"} for number in (3, 4, 8)]
+    neighbors = [Neighbor(id="bo", x=1, y=1, public=posts)]
+    requests = [
+        create_request(
+            "ada", step=number, public=[], private={"last_visit": 4}, neighbors=neighbors
+        )
+        for number in (1, 9)
+    ]
+    assert_step_is_pure(feed.step, requests)
+    assert asyncio.run(feed.step(requests[1]))["output"] == 2  # its visit saw only step 3
