@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/projection"
 	"outstep/internal/server/query"
 	"outstep/internal/world"
 )
@@ -35,9 +35,10 @@ var errScanFull = errors.New("the scan has read enough pages")
 
 // pageKey names the page that begins at a record. Each page is cut by the same rule, so all viewers have equal keys.
 type pageKey struct {
-	feedID  uint64
-	first   world.AgentStep
-	omitted api.Omission
+	feedID uint64
+	first  world.AgentStep
+	// fieldNames is that of the Selection.
+	fieldNames string
 	// agent, unless zero, selects a page with only its record, which need not belong to a complete step.
 	agent query.Life
 }
@@ -75,7 +76,7 @@ func newPageCache(cluster *query.Cluster) *pageCache {
 }
 
 // findPage returns the page if it is cached, and otherwise a read of it.
-func (cache *pageCache) findPage(feed *feed, latest *progress, key pageKey) (*Page, *pageRead) {
+func (cache *pageCache) findPage(feed *feed, latest *progress, key pageKey, encoder recordEncoder) (*Page, *pageRead) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if page, isCached := cache.pages.Get(key); isCached {
@@ -83,21 +84,23 @@ func (cache *pageCache) findPage(feed *feed, latest *progress, key pageKey) (*Pa
 	}
 	if cache.reads[key] == nil {
 		cache.reads[key] = &pageRead{done: make(chan struct{})}
-		go cache.readPages(feed.ctx, latest, key, cache.reads[key])
+		go cache.readPages(feed.ctx, latest, key, encoder, cache.reads[key])
 	}
 	return nil, cache.reads[key]
 }
 
-func (cache *pageCache) readPages(ctx context.Context, latest *progress, key pageKey, read *pageRead) {
+func (cache *pageCache) readPages(
+	ctx context.Context, latest *progress, key pageKey, encoder recordEncoder, read *pageRead,
+) {
 	permits := cache.replayReads
 	if key.first.Step >= latest.completeStep-maxLiveLag {
 		permits = cache.liveReads
 	}
 	var pages []*Page
 	if key.isSingleAgent() {
-		pages, read.err = cache.readRecord(ctx, latest, key, permits)
+		pages, read.err = cache.readRecord(ctx, latest, key, encoder, permits)
 	} else if read.err = permits.Acquire(ctx, 1); read.err == nil {
-		pages, read.err = cache.scanPages(ctx, latest, key)
+		pages, read.err = cache.scanPages(ctx, latest, key, encoder)
 		permits.Release(1)
 	}
 	cache.mutex.Lock()
@@ -130,7 +133,7 @@ func (key pageKey) getSuccessor(page *Page) pageKey {
 
 // readRecord waits for the record for a while, and takes a permit only to read a large one.
 func (cache *pageCache) readRecord(
-	ctx context.Context, latest *progress, key pageKey, permits *semaphore.Weighted,
+	ctx context.Context, latest *progress, key pageKey, encoder recordEncoder, permits *semaphore.Weighted,
 ) ([]*Page, error) {
 	var permitCount int64
 	defer func() { permits.Release(permitCount) }()
@@ -155,13 +158,15 @@ func (cache *pageCache) readRecord(
 		return nil, err
 	}
 	page := &Page{Step: record.Step, BeginsStep: true, EndsStep: true, endsAgent: record.IsRemoved}
-	page.addRecord(record.Position, world.AppendRecord(nil, record))
-	page.recordDigest = xxhash.Sum64(page.records) | 1
+	page.addRecord(encoder, record)
+	page.recordDigest = xxhash.Sum64(world.AppendRecord(nil, record)) | 1
 	return []*Page{page}, nil
 }
 
 // scanPages returns the page of key and some of its successors. A step without agents has one empty page.
-func (cache *pageCache) scanPages(ctx context.Context, latest *progress, key pageKey) (pages []*Page, err error) {
+func (cache *pageCache) scanPages(
+	ctx context.Context, latest *progress, key pageKey, encoder recordEncoder,
+) (pages []*Page, err error) {
 	page, scannedBytes := &Page{Step: key.first.Step, BeginsStep: key.first.Agent == 0}, 0
 	maxBytes := maxScanBytes
 	if latest.run.GetSpec().HasBirths() {
@@ -173,7 +178,7 @@ func (cache *pageCache) scanPages(ctx context.Context, latest *progress, key pag
 			pages, page = append(pages, page), &Page{Step: page.Step + 1, BeginsStep: true}
 		}
 	}
-	addRecord := func(record *world.Record, encoded []byte) error {
+	addRecord := func(record *world.Record, _ []byte) error {
 		if record.Step > page.Step {
 			if endStepsBefore(record.Step); scannedBytes >= minScanBytes {
 				return errScanFull
@@ -185,12 +190,14 @@ func (cache *pageCache) scanPages(ctx context.Context, latest *progress, key pag
 				return errScanFull
 			}
 		}
-		page.addRecord(record.Position, encoded)
-		scannedBytes += len(encoded)
+		previousBytes := len(page.records)
+		page.addRecord(encoder, record)
+		scannedBytes += len(page.records) - previousBytes
 		return nil
 	}
 	lastStep := min(latest.completeStep, key.first.Step+maxScanStepCount-1)
-	switch err := cache.cluster.ScanRecordsFrom(ctx, latest.run, key.first, lastStep, key.omitted, addRecord); {
+	omitted := projection.FindUnusedParts(encoder.fields)
+	switch err := cache.cluster.ScanRecordsFrom(ctx, latest.run, key.first, lastStep, omitted, addRecord); {
 	case err == nil:
 		endStepsBefore(lastStep + 1)
 	case !errors.Is(err, errScanFull):

@@ -73,8 +73,9 @@ func (hub *Hub) checkSameHistory(ctx context.Context, previous Checkpoint, curre
 	return nil
 }
 
-// checkSameRecord fails unless the agent of key still has the record that a viewer received last.
-func (hub *Hub) checkSameRecord(ctx context.Context, current *progress, key pageKey, expected recordMark) error {
+// checkSameRecord fails unless the agent still has the record that a viewer received last.
+func (cursor *Cursor) checkSameRecord(ctx context.Context, current *progress, expected recordMark) error {
+	cache, key := cursor.hub.pages, cursor.next
 	if expected.digest == 0 {
 		return nil
 	}
@@ -82,7 +83,7 @@ func (hub *Hub) checkSameRecord(ctx context.Context, current *progress, key page
 		return errRolledBack
 	}
 	key.first.Step = expected.step
-	pages, err := hub.pages.readRecord(ctx, current, key, hub.pages.replayReads)
+	pages, err := cache.readRecord(ctx, current, key, cursor.encoder, cache.replayReads)
 	if errors.Is(err, io.EOF) || err == nil && (len(pages) == 0 || pages[0].recordDigest != expected.digest) {
 		return errRolledBack
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
-	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/projection"
 	"outstep/internal/server/query"
 	"outstep/internal/world"
 )
@@ -17,17 +17,20 @@ type Selection struct {
 	FirstStep world.Step
 	// Agent, unless zero, selects one agent, whose records do not wait for those of the others. It must exist at
 	// FirstStep.
-	Agent   query.Life
-	Omitted api.Omission
+	Agent query.Life
+	// Fields is the result of projection.SelectFields for FieldNames.
+	Fields     []*projection.Field
+	FieldNames string
 	// Checkpoint is that of the viewer's earlier cursor, whose history this one must continue.
 	Checkpoint Checkpoint
 }
 
 // Cursor is one viewer's position in a feed. It is not safe for concurrent use.
 type Cursor struct {
-	hub  *Hub
-	feed *feed
-	next pageKey
+	hub     *Hub
+	feed    *feed
+	next    pageKey
+	encoder recordEncoder
 	// read is the pending read of next, or nil.
 	read          *pageRead
 	hasAgentEnded bool
@@ -36,20 +39,21 @@ type Cursor struct {
 
 // OpenCursor returns a cursor that sees every step that was complete before the call. The caller must close it.
 func (hub *Hub) OpenCursor(ctx context.Context, run *pb.Run, selection Selection) (*Cursor, error) {
+	ids, err := hub.cluster.GetAgentIDs(ctx, world.RunUID(run.GetUid()))
+	if err != nil {
+		return nil, err
+	}
 	joined := hub.joinFeed(run)
-	cursor := &Cursor{hub: hub, feed: joined, next: pageKey{
-		feedID: joined.id, first: world.AgentStep{Step: selection.FirstStep}, omitted: selection.Omitted,
+	cursor := &Cursor{hub: hub, feed: joined, encoder: recordEncoder{selection.Fields, ids}, next: pageKey{
+		feedID: joined.id, first: world.AgentStep{Step: selection.FirstStep}, fieldNames: selection.FieldNames,
 		agent: selection.Agent,
 	}}
-	if cursor.next.isSingleAgent() {
-		cursor.next.omitted = api.Omission{} // A point read returns the whole record.
-	}
 	latest, err := joined.waitForNewPoll(ctx)
 	if err == nil {
 		err = hub.checkSameHistory(ctx, selection.Checkpoint, latest)
 	}
 	if err == nil && cursor.next.isSingleAgent() {
-		err = hub.checkSameRecord(ctx, latest, cursor.next, selection.Checkpoint.lastRecord)
+		err = cursor.checkSameRecord(ctx, latest, selection.Checkpoint.lastRecord)
 	}
 	if err != nil {
 		cursor.Close()
@@ -91,7 +95,7 @@ func (cursor *Cursor) ReadPage(ctx context.Context, timeout time.Duration) (*Pag
 			return nil, io.EOF
 		case cursor.read != nil:
 		case cursor.next.first.Step <= lastStep:
-			page, cursor.read = cursor.hub.pages.findPage(feed, latest, cursor.next)
+			page, cursor.read = cursor.hub.pages.findPage(feed, latest, cursor.next, cursor.encoder)
 		case latest.hasEnded:
 			return nil, io.EOF
 		}

@@ -8,7 +8,8 @@ import (
 // pageBytes is the size from which a page takes no further record.
 const pageBytes = 64 << 10
 
-// Page holds consecutive resolved records of one step. It is immutable once a viewer can see it.
+// Page holds consecutive records of one step as JSON, so that a viewer only copies them. It is immutable once a viewer
+// can see it.
 type Page struct {
 	Step world.Step
 	// BeginsStep and EndsStep mark the first and the last page of a step.
@@ -20,19 +21,25 @@ type Page struct {
 	endsAgent bool
 	// recordDigest is 0 unless the page is of a single agent.
 	recordDigest uint64
-	records      []byte
-	// entries lets a viewer skip the records outside its box without decoding them.
+	// records has a comma before each record.
+	records []byte
 	entries []pageEntry
 }
 
 type pageEntry struct {
-	position world.Position
-	offset   int32
+	position  world.Position
+	endOffset int32
 }
 
-func (page *Page) addRecord(position world.Position, encoded []byte) {
-	page.entries = append(page.entries, pageEntry{position, int32(len(page.records))})
-	page.records = append(page.records, encoded...)
+// recordEncoder holds what turns a run's records into the JSON of one selection of fields.
+type recordEncoder struct {
+	fields []*projection.Field
+	ids    world.AgentIDs
+}
+
+func (page *Page) addRecord(encoder recordEncoder, record *world.Record) {
+	page.records = projection.AppendJSON(append(page.records, ','), encoder.fields, record, encoder.ids)
+	page.entries = append(page.entries, pageEntry{record.Position, int32(len(page.records))})
 }
 
 // CountBytes returns the page's size in memory.
@@ -41,15 +48,17 @@ func (page *Page) CountBytes() int {
 	return overheadBytes + cap(page.records) + entryBytes*cap(page.entries)
 }
 
-// VisitRecords decodes each record within box into record, and calls visit.
-func (page *Page) VisitRecords(box projection.Box, record *world.Record, visit func()) error {
+// AppendRecords appends the records within box to a JSON array, which has none yet if isFirst is set.
+func (page *Page) AppendRecords(buffer []byte, box projection.Box, isFirst bool) []byte {
+	var offset int32
 	for _, entry := range page.entries {
 		if box.Contains(entry.position) {
-			if _, err := world.DecodeRecord(page.records[entry.offset:], record); err != nil {
-				return err
+			if isFirst {
+				offset, isFirst = offset+1, false
 			}
-			visit()
+			buffer = append(buffer, page.records[offset:entry.endOffset]...)
 		}
+		offset = entry.endOffset
 	}
-	return nil
+	return buffer
 }

@@ -91,7 +91,7 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		return newError(api.CodeInvalidArgument, "checkpoint must be empty, or that of an earlier event")
 	}
 	selection := feed.Selection{
-		FirstStep: firstStep, Omitted: projection.FindUnusedParts(fields), Checkpoint: checkpoint,
+		FirstStep: firstStep, Fields: fields, FieldNames: parameters.Get("fields"), Checkpoint: checkpoint,
 	}
 	if request.Header.Get("Last-Event-ID") != "" && parameters.Get("rewind_id") != "" && !parameters.Has("agent") &&
 		run.IsActive() {
@@ -102,10 +102,6 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 		if isPastAgent, err = handler.selectAgent(ctx, run, parameters.Get("agent"), &selection); err != nil {
 			return err
 		}
-	}
-	ids, err := handler.Cluster.GetAgentIDs(ctx, getUID(run))
-	if err != nil {
-		return err
 	}
 	handler.shareSpec(run)
 	return handler.eventStreams.runLimited(request, func() error {
@@ -119,7 +115,7 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 			return nil
 		}
 		stream := &eventStream{
-			cursor: cursor, fields: fields, box: box, ids: ids, commentInterval: commentInterval,
+			cursor: cursor, box: box, commentInterval: commentInterval,
 			response:         newBudgetedResponse(writer, request, handler.largePages),
 			sendsCheckpoints: parameters.Has("checkpoint"), extendsIDs: isEventSource(request),
 		}
@@ -156,9 +152,7 @@ func (handler *handler) selectAgent(
 // eventStream is the response to one viewer.
 type eventStream struct {
 	cursor           *feed.Cursor
-	fields           []*projection.Field
 	box              projection.Box
-	ids              world.AgentIDs
 	commentInterval  time.Duration
 	sendsCheckpoints bool
 	extendsIDs       bool
@@ -166,7 +160,6 @@ type eventStream struct {
 
 	output io.Writer
 	buffer []byte
-	record world.Record
 	// isInEvent is set between the first and the last page of a step, and hasRecord once that event has a record.
 	isInEvent, hasRecord bool
 }
@@ -216,8 +209,7 @@ func (stream *eventStream) writeEvents(ctx context.Context, page *feed.Page) (er
 
 // writePage relies on compact JSON, which has no line break.
 func (stream *eventStream) writePage(page *feed.Page) error {
-	isLarge := page.CountBytes() > maxUnreservedPageBytes
-	if isLarge {
+	if page.CountBytes() > maxUnreservedPageBytes {
 		if err := stream.response.reserveMemory(2 * page.CountBytes()); err != nil {
 			return err
 		}
@@ -230,22 +222,17 @@ func (stream *eventStream) writePage(page *feed.Page) error {
 		}
 		stream.buffer, stream.isInEvent, stream.hasRecord = append(stream.buffer, "\ndata: ["...), true, false
 	}
-	err := page.VisitRecords(stream.box, &stream.record, func() {
-		if stream.hasRecord {
-			stream.buffer = append(stream.buffer, ',')
-		}
-		stream.buffer = projection.AppendJSON(stream.buffer, stream.fields, &stream.record, stream.ids)
-		stream.hasRecord = true
-	})
-	stream.record = world.Record{Usage: stream.record.Usage} // It would keep the page in memory.
+	previousBytes := len(stream.buffer)
+	stream.buffer = page.AppendRecords(stream.buffer, stream.box, !stream.hasRecord)
+	stream.hasRecord = stream.hasRecord || len(stream.buffer) > previousBytes
 	if page.EndsStep {
 		stream.buffer, stream.isInEvent = append(stream.buffer, "]\n\n"...), false
 		if stream.extendsIDs {
 			stream.buffer = fmt.Appendf(stream.buffer, "id: %d@%v\n\n", page.Step, stream.cursor.GetCheckpoint())
 		}
 	}
-	if err != nil || len(stream.buffer) < streamBufferBytes/2 {
-		return err
+	if len(stream.buffer) < streamBufferBytes/2 {
+		return nil
 	}
 	return stream.flushBuffer()
 }
