@@ -25,7 +25,7 @@ func newWaitCommand() *cobra.Command {
 		GroupID: groupControl,
 	}
 	var flags connectionFlags
-	var waiter runWaiter
+	waiter := runWaiter{diskNotice: rate.Sometimes{Interval: time.Minute}, printNotice: command.PrintErrln}
 	flags.register(command)
 	waiter.selection.register(command, false)
 	flags.timeout, command.Flag("timeout").Hidden = outageNoticeDelay, true
@@ -61,6 +61,8 @@ type runWaiter struct {
 	runs      []*api.RunStatus
 	// awaitedIndex is the run that was last seen running. While it is, a poll reads no other.
 	awaitedIndex int
+	diskNotice   rate.Sometimes
+	printNotice  func(...any)
 }
 
 // pollRuns is done once it has read every run and found none running, since a paused one may have been resumed.
@@ -81,6 +83,9 @@ func (waiter *runWaiter) pollRuns(ctx context.Context, opened connection) (isDon
 		case run.State == api.StateRunning && opened.isTemporary:
 			return false, newNotExecutedError(run.ID)
 		case run.State == api.StateRunning:
+			return false, nil
+		case run.IsPausedForDisks() && !opened.isTemporary:
+			waiter.diskNotice.Do(func() { waiter.printNotice("still waiting:", checkCompleted(run)) })
 			return false, nil
 		}
 		failures[waiter.awaitedIndex] = checkCompleted(run)

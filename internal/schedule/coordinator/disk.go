@@ -55,7 +55,7 @@ func findDiskShortage(routing *pb.Routing, statuses map[uint64]*pb.NodeStatus) s
 		for _, nodes := range [][]uint64{route.GetReplicas(), route.GetVoters()} {
 			if shortages := listCriticalShortages(nodes, statuses); len(shortages) > 0 {
 				return fmt.Sprintf("the disks of shard %d are nearly full (%s)%s",
-					shard, strings.Join(shortages, ", "), diskPauseSuffix)
+					shard, strings.Join(shortages, ", "), pb.DiskPauseSuffix)
 			}
 		}
 	}

@@ -7,11 +7,8 @@ import (
 	"outstep/internal/pb"
 )
 
-// A pause for disk space ends by itself. Its saved reason identifies it, so that also holds after a failover.
-const diskPauseSuffix = "; the run continues once they have space"
-
 func isPausedForDisks(entry *pb.Run) bool {
-	return entry.GetState() == pb.RunState_RUN_STATE_PAUSED && strings.HasSuffix(entry.GetReason(), diskPauseSuffix)
+	return entry.GetState() == pb.RunState_RUN_STATE_PAUSED && strings.HasSuffix(entry.GetReason(), pb.DiskPauseSuffix)
 }
 
 // hasSpaceToResume requires a quarter more than its reserve on a majority of each shard. Without
