@@ -148,7 +148,7 @@ func (run *Run) observeSuccess(now time.Duration, call *call, route routing.Rout
 	if call.kind != kindReplay {
 		run.keepInput(call.AgentStep, now-call.startTime)
 		run.retries.lastSuccessTime, run.retries.quotaErrors = now, routing.Breaker{}
-		run.agents[call.Agent].HasSucceeded = true
+		run.agents[call.Agent].HasSucceeded, run.replay.inconclusiveCount = true, 0
 	}
 }
 

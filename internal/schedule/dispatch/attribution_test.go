@@ -29,11 +29,18 @@ func buildRejection(retryAfter time.Duration) responder {
 
 // injectFault makes respond answer the calls that isAffected selects. The others succeed.
 func (service *service) injectFault(respond responder, isAffected func(Start) bool) {
+	service.respond = respondInASecond
+	service.addFault(respond, isAffected)
+}
+
+// addFault keeps the earlier faults.
+func (service *service) addFault(respond responder, isAffected func(Start) bool) {
+	previous := service.respond
 	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
 		if isAffected(start) {
 			return respond(start)
 		}
-		return respondInASecond(start)
+		return previous(start)
 	}
 }
 

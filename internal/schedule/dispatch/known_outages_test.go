@@ -57,16 +57,27 @@ func TestAnOvertakenStepPausesTheRunBehindAGatewayThatRefusesReplays(t *testing.
 	service.addColdRun(10, 1000, buildModelAt("a"))
 	service.serveCalls(5 * time.Second)
 	service.injectFault(buildRejection(0), func(start Start) bool { return start.Agent == 3 })
-	service.injectFault(buildRefusal(pb.Outcome_OUTCOME_INVALID, 400), func(start Start) bool { return start.IsReplay })
+	service.addFault(buildRefusal(pb.Outcome_OUTCOME_INVALID, 400), func(start Start) bool { return start.IsReplay })
 	service.serveCalls(25 * time.Minute)
-	require.Len(knownbug.ExpectFailure(t), service.Pauses, 1)
+	require.Len(t, service.Pauses, 1)
 }
 
 func TestARejectedLastStepPausesTheRunBehindACachingGateway(t *testing.T) {
 	service := newServiceWithRejectedLaggard(t)
-	service.answerReplaysFromCache()
-	service.serveCalls(time.Hour)
-	require.Len(knownbug.ExpectFailure(t), service.Pauses, 1)
+	service.addFault(buildResponder(20*time.Millisecond, pb.Outcome_OUTCOME_SUCCEEDED),
+		func(start Start) bool { return start.IsReplay && !start.ChangesSeed })
+	service.serveCalls(12 * time.Minute)
+	require.Len(t, service.Pauses, 1)
+}
+
+func TestARejectedStepWithARetryAfterIsSkippedWhileAllAgentsWaitForIt(t *testing.T) {
+	for _, retryAfter := range []time.Duration{time.Second, 20 * time.Second} {
+		service := newServiceWithoutRuns(t, 4, 8)
+		service.addColdRun(20, 1, buildSkippingModel(1, "a"))
+		service.injectFault(buildRejection(retryAfter), isFaultyStep)
+		service.serveCalls(20 * time.Minute)
+		require.Len(t, service.skipped, 1, "Retry-After %v", retryAfter)
+	}
 }
 
 // No InputRead is answered, as in a run with births.

@@ -132,6 +132,12 @@ func (run *Run) needsWitness(now time.Duration, retry *retryState) bool {
 			run.hasRejectionLimit(now, retry))
 }
 
+// getWitnessTimeout lets many failing steps share a low rate of attempts without a witness, which prove nothing.
+func (run *Run) getWitnessTimeout(retry *retryState, backoff time.Duration) time.Duration {
+	delay := max(backoff, 3*time.Duration(retry.own.endpoint.GetMeanLatency())+4*witnessCheckInterval)
+	return delay * time.Duration(1+len(run.retries.states)/maxFailureCount)
+}
+
 // awaitWitness delays the step until it has a witness, or until its witnessDeadline. If no other call can become one,
 // it requests a replay.
 func (run *Run) awaitWitness(now time.Duration, retry *retryState) {
@@ -195,8 +201,10 @@ func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call,
 	if isTimeout {
 		retry.timeoutCount++
 	}
-	if !ok || !run.countOwnFailure(retry, failed, route, isBilledFailure(report) && !isTimeout) ||
-		run.paused || run.hasUntriedRequest(now, retry) {
+	isOwn := ok && run.countOwnFailure(retry, failed, route, isBilledFailure(report) && !isTimeout)
+	// While no replay can tell an outage, the own failures from before decide.
+	isUntestable := ok && run.replay.inconclusiveCount >= minOwnFailureCount
+	if !isOwn && !isUntestable || run.paused || run.hasUntriedRequest(now, retry) {
 		return
 	}
 	share, hasSkipLeft := route.GetAttempts().EstimateFailureShare(retry.own.attemptsBefore, true), run.hasSkipLeft()

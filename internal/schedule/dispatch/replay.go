@@ -17,6 +17,7 @@ import (
 
 // A gateway's cache answers replays even in an outage. So a replay is no witness if it is minCacheSpeedup
 // times as fast as both its original and the mean call. Below minCachedLatency, noise causes that too.
+// After such a replay, or one that is refused, the later ones have another seed, so that no gateway knows their body.
 const minCacheSpeedup, minCachedLatency = 8, 100 * time.Millisecond
 
 // The ledger has a kept input with more numbers than maxSmallStateCount only while a step fails,
@@ -42,6 +43,9 @@ type stepReplay struct {
 	agent world.AgentIndex
 	// These grow while the replays fail, while a cache answers them, and while they request another model.
 	failureDelay, cachedDelay, otherModelDelay time.Duration
+	// inconclusiveCount replays have shown neither an outage nor a working model, since the latest call that did.
+	inconclusiveCount int
+	changesSeed       bool
 }
 
 func getKeptStep(input *pb.KeptInput) world.AgentStep {
@@ -146,10 +150,11 @@ func (run *Run) checkReplayModel(now time.Duration, modelDigest uint64) {
 	replay, pending := &run.replay, &run.dispatcher.pending
 	for retry := range run.retries.states {
 		if retry.modelDigest == 0 || retry.modelDigest == modelDigest {
-			replay.otherModelDelay = 0
+			replay.otherModelDelay, replay.inconclusiveCount = 0, 0
 			return
 		}
 	}
+	replay.inconclusiveCount++
 	replay.otherModelDelay = min(2*replay.otherModelDelay+witnessCheckInterval, maxRateLimitDuration)
 	replay.nextTime = now + replay.otherModelDelay
 	slices.Reverse(replay.inputs)
@@ -186,6 +191,7 @@ func (run *Run) startReplay(now time.Duration) {
 		start.KeptInput = run.replay.inputs[0]
 		// A gateway could answer the step's own idempotency key from its cache.
 		start.IsReplay, start.Predicted, start.KeyVariant = true, true, uint64(started.id)
+		start.ChangesSeed = run.replay.changesSeed
 		run.replay.endpoint, run.replay.call, run.replay.input = nil, started, start.KeptInput
 	}
 }
@@ -197,6 +203,12 @@ func (run *Run) finishReplay(now time.Duration, ended *call, report *pb.CallRepo
 		replay.failureDelay = min(4*replay.failureDelay+2*initialBackoff, maxBackoff/2)
 		replay.nextTime = now + replay.failureDelay
 		slices.Reverse(replay.inputs)
+		// An outage would have failed it like the step.
+		if waiting, status := run.agents[replay.agent].retry, report.GetHttpStatus(); waiting != nil &&
+			waiting.httpStatus != status && minErrorStatus <= status && status < minServerErrorStatus {
+			return replay.countInconclusiveResult()
+		}
+		replay.inconclusiveCount = 0
 		return outcome
 	}
 	replay.failureDelay = 0
@@ -205,11 +217,17 @@ func (run *Run) finishReplay(now time.Duration, ended *call, report *pb.CallRepo
 	if !replay.acceptsCache && latency > max(minCachedLatency, minCacheSpeedup*(now-ended.startTime)) {
 		replay.cachedDelay = min(2*replay.cachedDelay+initialBackoff, maxRateLimitDuration)
 		replay.nextTime = now + replay.cachedDelay
-		return pb.Outcome_OUTCOME_CANCELED
+		return replay.countInconclusiveResult()
 	}
 	replay.cachedDelay = 0
 	if len(run.retries.states) > 0 {
 		run.checkReplayModel(now, report.GetModelDigest())
 	}
 	return outcome
+}
+
+func (replay *stepReplay) countInconclusiveResult() pb.Outcome {
+	replay.inconclusiveCount++
+	replay.changesSeed = true
+	return pb.Outcome_OUTCOME_CANCELED
 }

@@ -29,8 +29,9 @@ type retryState struct {
 	billed, rejected routing.Breaker
 	timeoutCount     int
 	own              ownFailures
-	// modelDigest is that of the latest report that had one.
+	// modelDigest is that of the latest report that had one, and httpStatus that of the latest.
 	modelDigest uint64
+	httpStatus  int32
 	// Until witnessDeadline, the step starts only on a path where it has a witness.
 	witnessDeadline time.Duration
 	triedURLIndexes []int32
@@ -156,7 +157,7 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	if digest := report.GetModelDigest(); digest != 0 && digest != retry.modelDigest {
 		retry.modelDigest, retry.own, run.retries.failedModels[digest] = digest, ownFailures{}, true
 	}
-	retry.witnessDeadline = 0
+	retry.witnessDeadline, retry.httpStatus = 0, report.GetHttpStatus()
 	retryAfter := report.GetRetryAfter().AsDuration()
 	retry.failureTimes[failed.endpoint], retry.retryTimes[failed.endpoint] = now, now+retryAfter
 	isNewURL := run.markURLTried(retry, failed, report)
@@ -172,6 +173,9 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 		if len(run.routes.List()) > 1 {
 			retryAfter = min(retryAfter, routing.MaxGlobalRetryAfter)
 		}
+		if run.needsWitness(now, retry) {
+			retry.witnessDeadline = now + retryAfter + backoff + run.getWitnessTimeout(retry, backoff)
+		}
 	case retry.own.burstCount > 0:
 		retry.own.burstCount--
 		run.enqueueStep(failed.Agent)
@@ -182,10 +186,7 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 			!run.routes.HasWorkingRoute(true):
 		backoff = min(backoff, initialBackoff)
 	case run.needsWitness(now, retry):
-		// An attempt without a witness proves nothing, so many failing steps share a low rate of those.
-		latency := time.Duration(retry.own.endpoint.GetMeanLatency())
-		delay := max(backoff, 3*latency+4*witnessCheckInterval)
-		retry.witnessDeadline = now + delay*time.Duration(1+len(run.retries.states)/maxFailureCount)
+		retry.witnessDeadline = now + run.getWitnessTimeout(retry, backoff)
 		run.awaitWitness(now, retry)
 		return
 	}
