@@ -71,6 +71,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [hung-disks](hung-disks.md): telling a hung disk from slow ones and a busy CPU, and suspending its replicas.
 - [corruption-repair](corruption-repair.md): refilling damaged files from peers, logs with holes, and what Pebble does with corruption.
 - [digests](digests.md): how a replica verifies itself, and the comparisons and votes that this replaced.
+- [compression](compression.md): compressing large values once, at the worker, and giving large runs their own files.
 - [fair-record-queues](fair-record-queues.md): keeping the backlog of a run with large records from delaying the others.
 - [raft-membership](raft-membership.md): a Raft id for each disk, configuration changes, and losing a majority.
 - [history-integrity](history-integrity.md): never continuing from steps that a rollback discarded.

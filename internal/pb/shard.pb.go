@@ -83,8 +83,10 @@ type SaveRequest struct {
 	AnnouncedBytes uint32 `protobuf:"varint,4,opt,name=announced_bytes,json=announcedBytes,proto3" json:"announced_bytes,omitempty"`
 	// How long the leader may hold the request, so that it shares a log entry with later ones.
 	MaxDelayMicroseconds uint32 `protobuf:"varint,5,opt,name=max_delay_microseconds,json=maxDelayMicroseconds,proto3" json:"max_delay_microseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set in an announcement if the request has the records of paced runs. Its grant then waits for their window.
+	IsPaced       bool `protobuf:"varint,80,opt,name=is_paced,json=isPaced,proto3" json:"is_paced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SaveRequest) Reset() {
@@ -145,13 +147,22 @@ func (x *SaveRequest) GetMaxDelayMicroseconds() uint32 {
 	return 0
 }
 
+func (x *SaveRequest) GetIsPaced() bool {
+	if x != nil {
+		return x.IsPaced
+	}
+	return false
+}
+
 // An acknowledgment only frees the worker's memory, so it is delayed by up to 250 ms to save messages.
 type SaveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of leading requests of the stream that have been applied.
 	AppliedRequestCount uint64 `protobuf:"varint,1,opt,name=applied_request_count,json=appliedRequestCount,proto3" json:"applied_request_count,omitempty"`
 	// If set, this message is no acknowledgment. The server has memory for the announced request.
-	Grant         bool `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	Grant bool `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	// In an acknowledgment: the runs whose records belong in a separate stream, with SaveRequest.is_paced.
+	PacedRunUids  []uint64 `protobuf:"fixed64,80,rep,packed,name=paced_run_uids,json=pacedRunUids,proto3" json:"paced_run_uids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +211,66 @@ func (x *SaveResponse) GetGrant() bool {
 	return false
 }
 
+func (x *SaveResponse) GetPacedRunUids() []uint64 {
+	if x != nil {
+		return x.PacedRunUids
+	}
+	return nil
+}
+
+// PacedRuns passes SaveResponse.paced_run_uids on to a worker.
+type PacedRuns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         int32                  `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RunUids       []uint64               `protobuf:"fixed64,2,rep,packed,name=run_uids,json=runUids,proto3" json:"run_uids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PacedRuns) Reset() {
+	*x = PacedRuns{}
+	mi := &file_outstep_v1_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PacedRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PacedRuns) ProtoMessage() {}
+
+func (x *PacedRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PacedRuns.ProtoReflect.Descriptor instead.
+func (*PacedRuns) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PacedRuns) GetShard() int32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *PacedRuns) GetRunUids() []uint64 {
+	if x != nil {
+		return x.RunUids
+	}
+	return nil
+}
+
 type GetRunRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -209,7 +280,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[3]
+	mi := &file_outstep_v1_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +292,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[3]
+	mi := &file_outstep_v1_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +305,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRunRequest) GetName() string {
@@ -253,7 +324,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[4]
+	mi := &file_outstep_v1_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +336,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[4]
+	mi := &file_outstep_v1_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +349,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -302,7 +373,7 @@ type ShardRun struct {
 
 func (x *ShardRun) Reset() {
 	*x = ShardRun{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[5]
+	mi := &file_outstep_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +385,7 @@ func (x *ShardRun) String() string {
 func (*ShardRun) ProtoMessage() {}
 
 func (x *ShardRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[5]
+	mi := &file_outstep_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +398,7 @@ func (x *ShardRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRun.ProtoReflect.Descriptor instead.
 func (*ShardRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardRun) GetShard() int32 {
@@ -367,7 +438,7 @@ type AgentIDs struct {
 
 func (x *AgentIDs) Reset() {
 	*x = AgentIDs{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[6]
+	mi := &file_outstep_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +450,7 @@ func (x *AgentIDs) String() string {
 func (*AgentIDs) ProtoMessage() {}
 
 func (x *AgentIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[6]
+	mi := &file_outstep_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +463,7 @@ func (x *AgentIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentIDs.ProtoReflect.Descriptor instead.
 func (*AgentIDs) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AgentIDs) GetIds() []string {
@@ -419,7 +490,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[7]
+	mi := &file_outstep_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +502,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[7]
+	mi := &file_outstep_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +515,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetProgressRequest) GetRun() *ShardRun {
@@ -527,7 +598,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[8]
+	mi := &file_outstep_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +610,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[8]
+	mi := &file_outstep_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +623,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetMinStep() int32 {
@@ -684,7 +755,7 @@ type GetRecordRequest struct {
 
 func (x *GetRecordRequest) Reset() {
 	*x = GetRecordRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[9]
+	mi := &file_outstep_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +767,7 @@ func (x *GetRecordRequest) String() string {
 func (*GetRecordRequest) ProtoMessage() {}
 
 func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[9]
+	mi := &file_outstep_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +780,7 @@ func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRecordRequest) GetRun() *ShardRun {
@@ -778,7 +849,7 @@ type ScanRecordsRequest struct {
 
 func (x *ScanRecordsRequest) Reset() {
 	*x = ScanRecordsRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[10]
+	mi := &file_outstep_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +861,7 @@ func (x *ScanRecordsRequest) String() string {
 func (*ScanRecordsRequest) ProtoMessage() {}
 
 func (x *ScanRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[10]
+	mi := &file_outstep_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +874,7 @@ func (x *ScanRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ScanRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanRecordsRequest) GetRun() *ShardRun {
@@ -902,7 +973,7 @@ type FetchValuesRequest struct {
 
 func (x *FetchValuesRequest) Reset() {
 	*x = FetchValuesRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[11]
+	mi := &file_outstep_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +985,7 @@ func (x *FetchValuesRequest) String() string {
 func (*FetchValuesRequest) ProtoMessage() {}
 
 func (x *FetchValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[11]
+	mi := &file_outstep_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +998,7 @@ func (x *FetchValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchValuesRequest.ProtoReflect.Descriptor instead.
 func (*FetchValuesRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchValuesRequest) GetRun() *ShardRun {
@@ -965,7 +1036,7 @@ type ValueKey struct {
 
 func (x *ValueKey) Reset() {
 	*x = ValueKey{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[12]
+	mi := &file_outstep_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1048,7 @@ func (x *ValueKey) String() string {
 func (*ValueKey) ProtoMessage() {}
 
 func (x *ValueKey) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[12]
+	mi := &file_outstep_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1061,7 @@ func (x *ValueKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueKey.ProtoReflect.Descriptor instead.
 func (*ValueKey) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ValueKey) GetAgent() int32 {
@@ -1034,7 +1105,7 @@ type FetchValuesResponse struct {
 
 func (x *FetchValuesResponse) Reset() {
 	*x = FetchValuesResponse{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[13]
+	mi := &file_outstep_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1117,7 @@ func (x *FetchValuesResponse) String() string {
 func (*FetchValuesResponse) ProtoMessage() {}
 
 func (x *FetchValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[13]
+	mi := &file_outstep_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1130,7 @@ func (x *FetchValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchValuesResponse.ProtoReflect.Descriptor instead.
 func (*FetchValuesResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchValuesResponse) GetValues() [][]byte {
@@ -1086,7 +1157,7 @@ type DeltaChain struct {
 
 func (x *DeltaChain) Reset() {
 	*x = DeltaChain{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[14]
+	mi := &file_outstep_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1169,7 @@ func (x *DeltaChain) String() string {
 func (*DeltaChain) ProtoMessage() {}
 
 func (x *DeltaChain) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[14]
+	mi := &file_outstep_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1182,7 @@ func (x *DeltaChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaChain.ProtoReflect.Descriptor instead.
 func (*DeltaChain) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeltaChain) GetDeltas() [][]byte {
@@ -1141,7 +1212,7 @@ type ReadMessagesRequest struct {
 
 func (x *ReadMessagesRequest) Reset() {
 	*x = ReadMessagesRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[15]
+	mi := &file_outstep_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1224,7 @@ func (x *ReadMessagesRequest) String() string {
 func (*ReadMessagesRequest) ProtoMessage() {}
 
 func (x *ReadMessagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[15]
+	mi := &file_outstep_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1237,7 @@ func (x *ReadMessagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMessagesRequest.ProtoReflect.Descriptor instead.
 func (*ReadMessagesRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadMessagesRequest) GetRun() *ShardRun {
@@ -1224,7 +1295,7 @@ type FindAgentsRequest struct {
 
 func (x *FindAgentsRequest) Reset() {
 	*x = FindAgentsRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[16]
+	mi := &file_outstep_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1307,7 @@ func (x *FindAgentsRequest) String() string {
 func (*FindAgentsRequest) ProtoMessage() {}
 
 func (x *FindAgentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[16]
+	mi := &file_outstep_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1320,7 @@ func (x *FindAgentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAgentsRequest.ProtoReflect.Descriptor instead.
 func (*FindAgentsRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindAgentsRequest) GetRunUid() uint64 {
@@ -1290,7 +1361,7 @@ type FindChildrenRequest struct {
 
 func (x *FindChildrenRequest) Reset() {
 	*x = FindChildrenRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	mi := &file_outstep_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1373,7 @@ func (x *FindChildrenRequest) String() string {
 func (*FindChildrenRequest) ProtoMessage() {}
 
 func (x *FindChildrenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	mi := &file_outstep_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1386,7 @@ func (x *FindChildrenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildrenRequest.ProtoReflect.Descriptor instead.
 func (*FindChildrenRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindChildrenRequest) GetRun() *ShardRun {
@@ -1344,7 +1415,7 @@ type FindChildrenResponse struct {
 
 func (x *FindChildrenResponse) Reset() {
 	*x = FindChildrenResponse{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[18]
+	mi := &file_outstep_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1427,7 @@ func (x *FindChildrenResponse) String() string {
 func (*FindChildrenResponse) ProtoMessage() {}
 
 func (x *FindChildrenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[18]
+	mi := &file_outstep_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1440,7 @@ func (x *FindChildrenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildrenResponse.ProtoReflect.Descriptor instead.
 func (*FindChildrenResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindChildrenResponse) GetAgents() []int32 {
@@ -1397,7 +1468,7 @@ type FindAgentsResponse struct {
 
 func (x *FindAgentsResponse) Reset() {
 	*x = FindAgentsResponse{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[19]
+	mi := &file_outstep_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1480,7 @@ func (x *FindAgentsResponse) String() string {
 func (*FindAgentsResponse) ProtoMessage() {}
 
 func (x *FindAgentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[19]
+	mi := &file_outstep_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1493,7 @@ func (x *FindAgentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAgentsResponse.ProtoReflect.Descriptor instead.
 func (*FindAgentsResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindAgentsResponse) GetAgents() []int32 {
@@ -1448,7 +1519,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[20]
+	mi := &file_outstep_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1531,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[20]
+	mi := &file_outstep_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1544,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FollowRequest) GetRun() *ShardRun {
@@ -1525,7 +1596,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[21]
+	mi := &file_outstep_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1608,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[21]
+	mi := &file_outstep_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1621,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FollowResponse) GetRecords() []byte {
@@ -1599,7 +1670,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[22]
+	mi := &file_outstep_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1682,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[22]
+	mi := &file_outstep_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1695,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Routing) GetNodeId() uint64 {
@@ -1693,7 +1764,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[23]
+	mi := &file_outstep_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1776,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[23]
+	mi := &file_outstep_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1789,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1750,7 +1821,7 @@ type ClusterEvidence struct {
 
 func (x *ClusterEvidence) Reset() {
 	*x = ClusterEvidence{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[24]
+	mi := &file_outstep_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1833,7 @@ func (x *ClusterEvidence) String() string {
 func (*ClusterEvidence) ProtoMessage() {}
 
 func (x *ClusterEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[24]
+	mi := &file_outstep_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1846,7 @@ func (x *ClusterEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvidence.ProtoReflect.Descriptor instead.
 func (*ClusterEvidence) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClusterEvidence) GetClusterId() uint64 {
@@ -1825,7 +1896,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[25]
+	mi := &file_outstep_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1908,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[25]
+	mi := &file_outstep_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1921,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardRoute) GetLeader() uint64 {
@@ -1910,7 +1981,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[26]
+	mi := &file_outstep_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +1993,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[26]
+	mi := &file_outstep_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2006,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetRouting() *Routing {
@@ -1981,15 +2052,20 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/command.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"U\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12-\n" +
-	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"\xc2\x01\n" +
+	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"\xdd\x01\n" +
 	"\vSaveRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x121\n" +
 	"\abatches\x18\x02 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\x12'\n" +
 	"\x0fannounced_bytes\x18\x04 \x01(\rR\x0eannouncedBytes\x124\n" +
-	"\x16max_delay_microseconds\x18\x05 \x01(\rR\x14maxDelayMicrosecondsJ\x04\b\x03\x10\x04R\x05epoch\"X\n" +
+	"\x16max_delay_microseconds\x18\x05 \x01(\rR\x14maxDelayMicroseconds\x12\x19\n" +
+	"\bis_paced\x18P \x01(\bR\aisPacedJ\x04\b\x03\x10\x04R\x05epoch\"~\n" +
 	"\fSaveResponse\x122\n" +
 	"\x15applied_request_count\x18\x01 \x01(\x04R\x13appliedRequestCount\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\bR\x05grant\"#\n" +
+	"\x05grant\x18\x02 \x01(\bR\x05grant\x12$\n" +
+	"\x0epaced_run_uids\x18P \x03(\x06R\fpacedRunUids\"<\n" +
+	"\tPacedRuns\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x19\n" +
+	"\brun_uids\x18\x02 \x03(\x06R\arunUids\"#\n" +
 	"\rGetRunRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
 	"\x10ListRunsResponse\x12#\n" +
@@ -2175,76 +2251,77 @@ func file_outstep_v1_shard_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_shard_proto_rawDescData
 }
 
-var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_outstep_v1_shard_proto_goTypes = []any{
 	(*ProposeRequest)(nil),       // 0: outstep.v1.ProposeRequest
 	(*SaveRequest)(nil),          // 1: outstep.v1.SaveRequest
 	(*SaveResponse)(nil),         // 2: outstep.v1.SaveResponse
-	(*GetRunRequest)(nil),        // 3: outstep.v1.GetRunRequest
-	(*ListRunsResponse)(nil),     // 4: outstep.v1.ListRunsResponse
-	(*ShardRun)(nil),             // 5: outstep.v1.ShardRun
-	(*AgentIDs)(nil),             // 6: outstep.v1.AgentIDs
-	(*GetProgressRequest)(nil),   // 7: outstep.v1.GetProgressRequest
-	(*Progress)(nil),             // 8: outstep.v1.Progress
-	(*GetRecordRequest)(nil),     // 9: outstep.v1.GetRecordRequest
-	(*ScanRecordsRequest)(nil),   // 10: outstep.v1.ScanRecordsRequest
-	(*FetchValuesRequest)(nil),   // 11: outstep.v1.FetchValuesRequest
-	(*ValueKey)(nil),             // 12: outstep.v1.ValueKey
-	(*FetchValuesResponse)(nil),  // 13: outstep.v1.FetchValuesResponse
-	(*DeltaChain)(nil),           // 14: outstep.v1.DeltaChain
-	(*ReadMessagesRequest)(nil),  // 15: outstep.v1.ReadMessagesRequest
-	(*FindAgentsRequest)(nil),    // 16: outstep.v1.FindAgentsRequest
-	(*FindChildrenRequest)(nil),  // 17: outstep.v1.FindChildrenRequest
-	(*FindChildrenResponse)(nil), // 18: outstep.v1.FindChildrenResponse
-	(*FindAgentsResponse)(nil),   // 19: outstep.v1.FindAgentsResponse
-	(*FollowRequest)(nil),        // 20: outstep.v1.FollowRequest
-	(*FollowResponse)(nil),       // 21: outstep.v1.FollowResponse
-	(*Routing)(nil),              // 22: outstep.v1.Routing
-	(*LogPosition)(nil),          // 23: outstep.v1.LogPosition
-	(*ClusterEvidence)(nil),      // 24: outstep.v1.ClusterEvidence
-	(*ShardRoute)(nil),           // 25: outstep.v1.ShardRoute
-	(*NodeStatus)(nil),           // 26: outstep.v1.NodeStatus
-	nil,                          // 27: outstep.v1.Progress.UsageEntry
-	nil,                          // 28: outstep.v1.FetchValuesResponse.ChainsEntry
-	nil,                          // 29: outstep.v1.Routing.CommitsEntry
-	nil,                          // 30: outstep.v1.ClusterEvidence.CommitsEntry
-	(*Command)(nil),              // 31: outstep.v1.Command
-	(*RecordBatch)(nil),          // 32: outstep.v1.RecordBatch
-	(*Run)(nil),                  // 33: outstep.v1.Run
-	(*durationpb.Duration)(nil),  // 34: google.protobuf.Duration
-	(*Lineage)(nil),              // 35: outstep.v1.Lineage
-	(*MailboxKey)(nil),           // 36: outstep.v1.MailboxKey
-	(*Server)(nil),               // 37: outstep.v1.Server
+	(*PacedRuns)(nil),            // 3: outstep.v1.PacedRuns
+	(*GetRunRequest)(nil),        // 4: outstep.v1.GetRunRequest
+	(*ListRunsResponse)(nil),     // 5: outstep.v1.ListRunsResponse
+	(*ShardRun)(nil),             // 6: outstep.v1.ShardRun
+	(*AgentIDs)(nil),             // 7: outstep.v1.AgentIDs
+	(*GetProgressRequest)(nil),   // 8: outstep.v1.GetProgressRequest
+	(*Progress)(nil),             // 9: outstep.v1.Progress
+	(*GetRecordRequest)(nil),     // 10: outstep.v1.GetRecordRequest
+	(*ScanRecordsRequest)(nil),   // 11: outstep.v1.ScanRecordsRequest
+	(*FetchValuesRequest)(nil),   // 12: outstep.v1.FetchValuesRequest
+	(*ValueKey)(nil),             // 13: outstep.v1.ValueKey
+	(*FetchValuesResponse)(nil),  // 14: outstep.v1.FetchValuesResponse
+	(*DeltaChain)(nil),           // 15: outstep.v1.DeltaChain
+	(*ReadMessagesRequest)(nil),  // 16: outstep.v1.ReadMessagesRequest
+	(*FindAgentsRequest)(nil),    // 17: outstep.v1.FindAgentsRequest
+	(*FindChildrenRequest)(nil),  // 18: outstep.v1.FindChildrenRequest
+	(*FindChildrenResponse)(nil), // 19: outstep.v1.FindChildrenResponse
+	(*FindAgentsResponse)(nil),   // 20: outstep.v1.FindAgentsResponse
+	(*FollowRequest)(nil),        // 21: outstep.v1.FollowRequest
+	(*FollowResponse)(nil),       // 22: outstep.v1.FollowResponse
+	(*Routing)(nil),              // 23: outstep.v1.Routing
+	(*LogPosition)(nil),          // 24: outstep.v1.LogPosition
+	(*ClusterEvidence)(nil),      // 25: outstep.v1.ClusterEvidence
+	(*ShardRoute)(nil),           // 26: outstep.v1.ShardRoute
+	(*NodeStatus)(nil),           // 27: outstep.v1.NodeStatus
+	nil,                          // 28: outstep.v1.Progress.UsageEntry
+	nil,                          // 29: outstep.v1.FetchValuesResponse.ChainsEntry
+	nil,                          // 30: outstep.v1.Routing.CommitsEntry
+	nil,                          // 31: outstep.v1.ClusterEvidence.CommitsEntry
+	(*Command)(nil),              // 32: outstep.v1.Command
+	(*RecordBatch)(nil),          // 33: outstep.v1.RecordBatch
+	(*Run)(nil),                  // 34: outstep.v1.Run
+	(*durationpb.Duration)(nil),  // 35: google.protobuf.Duration
+	(*Lineage)(nil),              // 36: outstep.v1.Lineage
+	(*MailboxKey)(nil),           // 37: outstep.v1.MailboxKey
+	(*Server)(nil),               // 38: outstep.v1.Server
 }
 var file_outstep_v1_shard_proto_depIdxs = []int32{
-	31, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
-	32, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
-	33, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
-	5,  // 3: outstep.v1.GetProgressRequest.run:type_name -> outstep.v1.ShardRun
-	34, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
-	27, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
-	35, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
-	5,  // 7: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
-	34, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
-	5,  // 9: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
-	5,  // 10: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
-	12, // 11: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
-	28, // 12: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
-	5,  // 13: outstep.v1.ReadMessagesRequest.run:type_name -> outstep.v1.ShardRun
-	36, // 14: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
-	5,  // 15: outstep.v1.FindChildrenRequest.run:type_name -> outstep.v1.ShardRun
-	5,  // 16: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
-	34, // 17: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
-	8,  // 18: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
-	36, // 19: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
-	25, // 20: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
-	37, // 21: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
-	29, // 22: outstep.v1.Routing.commits:type_name -> outstep.v1.Routing.CommitsEntry
-	30, // 23: outstep.v1.ClusterEvidence.commits:type_name -> outstep.v1.ClusterEvidence.CommitsEntry
-	22, // 24: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	14, // 25: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
-	23, // 26: outstep.v1.Routing.CommitsEntry.value:type_name -> outstep.v1.LogPosition
-	23, // 27: outstep.v1.ClusterEvidence.CommitsEntry.value:type_name -> outstep.v1.LogPosition
+	32, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
+	33, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
+	34, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
+	6,  // 3: outstep.v1.GetProgressRequest.run:type_name -> outstep.v1.ShardRun
+	35, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
+	28, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
+	36, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
+	6,  // 7: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
+	35, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
+	6,  // 9: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
+	6,  // 10: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
+	13, // 11: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
+	29, // 12: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
+	6,  // 13: outstep.v1.ReadMessagesRequest.run:type_name -> outstep.v1.ShardRun
+	37, // 14: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
+	6,  // 15: outstep.v1.FindChildrenRequest.run:type_name -> outstep.v1.ShardRun
+	6,  // 16: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
+	35, // 17: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
+	9,  // 18: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
+	37, // 19: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
+	26, // 20: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
+	38, // 21: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
+	30, // 22: outstep.v1.Routing.commits:type_name -> outstep.v1.Routing.CommitsEntry
+	31, // 23: outstep.v1.ClusterEvidence.commits:type_name -> outstep.v1.ClusterEvidence.CommitsEntry
+	23, // 24: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
+	15, // 25: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
+	24, // 26: outstep.v1.Routing.CommitsEntry.value:type_name -> outstep.v1.LogPosition
+	24, // 27: outstep.v1.ClusterEvidence.CommitsEntry.value:type_name -> outstep.v1.LogPosition
 	28, // [28:28] is the sub-list for method output_type
 	28, // [28:28] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
@@ -2261,14 +2338,14 @@ func file_outstep_v1_shard_proto_init() {
 	file_outstep_v1_command_proto_init()
 	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
-	file_outstep_v1_shard_proto_msgTypes[12].OneofWrappers = []any{}
+	file_outstep_v1_shard_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_shard_proto_rawDesc), len(file_outstep_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

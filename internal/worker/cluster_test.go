@@ -260,7 +260,7 @@ func (node *fakeNode) publishSaves(request *pb.SaveRequest, acknowledge, returnS
 				acknowledge: acknowledge, returnSave: returnSave,
 			}
 			var err error
-			records, err = world.DecodeRecord(records, &save.record)
+			records, err = world.DecodeStoredRecord(records, &save.record)
 			if err != nil {
 				node.t.Error(err)
 				return

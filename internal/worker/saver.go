@@ -16,7 +16,8 @@ import (
 )
 
 // A SaveRequest takes no further record once it has this many bytes.
-const saveRequestTargetBytes = 1 << 20
+// That of paced runs is smaller, because the records of other runs wait behind it in the log.
+const saveRequestTargetBytes, pacedRequestTargetBytes = 1 << 20, 128 << 10
 
 // A larger SaveRequest waits for the server's grant, which costs a round trip.
 const maxUnannouncedBytes = 256 << 10
@@ -26,6 +27,8 @@ type saver struct {
 	session      *session
 	shard        int
 	recordsReady contexts.Signal
+	// isPaced is set if the saver has the records of the shard's paced runs. It then uses only its stream.
+	isPaced bool
 
 	// Guarded by worker.mutex.
 	hasStream bool
@@ -51,10 +54,11 @@ func (saver *saver) notifyStream() {
 }
 
 func (saver *saver) buildRequest(records []calltable.Record) *pb.SaveRequest {
-	return &pb.SaveRequest{
-		Shard: int32(saver.shard), Batches: calltable.BuildBatches(records),
-		MaxDelayMicroseconds: saver.session.getRemainingSaveDelay(records),
+	request := &pb.SaveRequest{Shard: int32(saver.shard), Batches: calltable.BuildBatches(records)}
+	if !saver.isPaced { // A delayed request would occupy the window.
+		request.MaxDelayMicroseconds = saver.session.getRemainingSaveDelay(records)
 	}
+	return request
 }
 
 // saveStream is one Save stream.
@@ -105,7 +109,11 @@ func (stream *saveStream) sendRequests() {
 	for stream.link.Context().Err() == nil {
 		var records []calltable.Record
 		stream.session.worker.updateTable(func(table *calltable.Table) {
-			records = table.TakeRecords(stream.shard, saveRequestTargetBytes)
+			if stream.isPaced {
+				records = table.TakePacedRecords(stream.shard, pacedRequestTargetBytes)
+			} else {
+				records = table.TakeRecords(stream.shard, saveRequestTargetBytes)
+			}
 		})
 		if len(records) == 0 {
 			select {
@@ -135,10 +143,10 @@ func (session *session) getRemainingSaveDelay(records []calltable.Record) uint32
 // waitForGrant reports whether request may be sent.
 func (stream *saveStream) waitForGrant(request *pb.SaveRequest) bool {
 	size := proto.Size(request)
-	if size <= maxUnannouncedBytes {
+	if size <= maxUnannouncedBytes && !stream.isPaced {
 		return true
 	}
-	announcement := &pb.SaveRequest{Shard: request.GetShard(), AnnouncedBytes: uint32(size)}
+	announcement := &pb.SaveRequest{Shard: request.GetShard(), AnnouncedBytes: uint32(size), IsPaced: stream.isPaced}
 	return stream.client.Send(announcement) == nil && contexts.Receive(stream.link.Context(), stream.granted)
 }
 
@@ -156,7 +164,10 @@ func (stream *saveStream) receiveResponses() error {
 		if err != nil {
 			return err
 		}
-		stream.session.worker.updateTable(func(table *calltable.Table) { table.MarkSaved(saved) })
+		stream.session.worker.updateTable(func(table *calltable.Table) {
+			table.SetPacedRuns(stream.shard, response.GetPacedRunUids())
+			table.MarkSaved(saved)
+		})
 	}
 }
 

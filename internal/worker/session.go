@@ -48,13 +48,13 @@ type runSettings struct {
 
 // session is one Schedule stream, with the shard streams and the value cache that serve it.
 type session struct {
-	worker  *worker
-	link    *routing.Link
-	stream  rpc.CoordinatorService_ScheduleClient
-	lease   lease
-	savers  shardMap[*saver]
-	saves   sessionSaves
-	fetcher *fetcher
+	worker              *worker
+	link                *routing.Link
+	stream              rpc.CoordinatorService_ScheduleClient
+	lease               lease
+	savers, pacedSavers shardMap[*saver]
+	saves               sessionSaves
+	fetcher             *fetcher
 	// These, guarded by worker.mutex, are the fields of the next message.
 	warning           string
 	cannotSendRecords bool
@@ -76,6 +76,9 @@ func (worker *worker) newSession(link *routing.Link, stream rpc.CoordinatorServi
 	}
 	session.savers.create = func(shard int) *saver {
 		return &saver{session: session, shard: shard, recordsReady: contexts.NewSignal()}
+	}
+	session.pacedSavers.create = func(shard int) *saver {
+		return &saver{session: session, shard: shard, isPaced: true, recordsReady: contexts.NewSignal()}
 	}
 	minCacheBytes := getMinCacheBytes(worker.config.SlotCount)
 	session.fetcher = newFetcher(link.ShardCount, minCacheBytes, func(queue *fetchQueue) {

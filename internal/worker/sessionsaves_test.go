@@ -1,8 +1,8 @@
 package worker
 
 import (
+	"crypto/rand"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +29,9 @@ func TestSessionSave_IsSentToTheLeaderOnceReturned(t *testing.T) {
 func TestSessionSave_ExcludesALargeRecord(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		cluster, session := startSession(t, calltable.Limits{})
-		response := fmt.Sprintf(`{"output":%q}`, strings.Repeat("a", maxSessionSaveBytes))
+		incompressible := make([]byte, maxSessionSaveBytes)
+		_, _ = rand.Read(incompressible) // It never fails.
+		response := fmt.Sprintf(`{"output":"%x"}`, incompressible)
 		session.startCall(&pb.Task{CallId: 1}).response <- response
 		require.Nil(t, receive(t, cluster.saves).returnSave)
 	})

@@ -247,12 +247,15 @@ func (task *task) encodeRecord(request *request, result *model.Result) (encoded 
 		record.Public.Step = task.PublicStep
 	}
 	task.encodePrivate(&record, result)
+	hasContent = record.Output != nil || record.Send != nil || !bytes.Equal(record.Attributes, request.attributes) ||
+		record.Public.Step == task.Step || record.Private.Step == task.Step || record.IsRemoved || result.Spawn != nil
+	if record.CountLargeValueBytes() >= world.MinCompressedBytes {
+		defer task.session.worker.compressor.compressValues(&record)()
+	}
 	const typicalHeaderBytes = 96
 	size := typicalHeaderBytes + len(record.Public.Bytes) + len(record.Private.Bytes) +
 		len(record.PrivateDelta.Bytes) + len(record.Output) + len(record.Idle.Path) +
-		len(record.Attributes) + len(record.Send)
-	hasContent = record.Output != nil || record.Send != nil || !bytes.Equal(record.Attributes, request.attributes) ||
-		record.Public.Step == task.Step || record.Private.Step == task.Step || record.IsRemoved || result.Spawn != nil
+		len(record.Attributes) + len(record.Send) + len(record.Compressed.Frame)
 	return appendChildren(world.AppendRecord(make([]byte, 0, size), &record), &record, result.Spawn), hasContent
 }
 

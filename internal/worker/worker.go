@@ -77,6 +77,7 @@ type worker struct {
 	messageReady contexts.Signal
 	draining     atomic.Bool
 	inSession    atomic.Bool // the current session has received a message
+	compressor   *compressor
 
 	// mutex guards the fields below. Heartbeats take it, so no holder copies, hashes or sends bulk data.
 	mutex   sync.Mutex
@@ -123,6 +124,7 @@ func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Confi
 		config: config, id: id, router: router, sessionRouter: routing.NewSessionRouter(router, id),
 		messageReady: contexts.NewSignal(), table: calltable.New(limits),
 		privateValues: newPrivateCache(getPrivateCacheBytes(config.SlotCount)),
+		compressor:    newCompressor(config.SlotCount),
 	}
 	worker.ctx, worker.stop = context.WithCancel(ctx)
 	worker.goroutines = newGoroutinePool(worker.ctx)
@@ -181,6 +183,8 @@ func (worker *worker) performAction(action calltable.Action) {
 		action.Task.Payload = nil
 	case calltable.ActionSave:
 		worker.session.scheduleSave(action.Shard)
+	case calltable.ActionSavePaced:
+		worker.session.pacedSavers.get(action.Shard).notifyStream()
 	case calltable.ActionSendMessage:
 		worker.messageReady.Notify()
 	}

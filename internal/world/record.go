@@ -51,6 +51,8 @@ type Record struct {
 	Parent []byte
 	// IsRemoved is set if Step is the agent's last.
 	IsRemoved bool
+	// Compressed is set only by a worker and by DecodeStoredRecord.
+	Compressed CompressedValues
 }
 
 // MaxErrorBytes is the limit on Record.Error.
@@ -78,7 +80,11 @@ type Delta struct {
 
 // HasDelta reports whether PrivateDelta replaces Private.Bytes.
 func (record *Record) HasDelta() bool {
-	return record.PrivateDelta.Bytes != nil && record.Private.Bytes == nil
+	return (record.PrivateDelta.Bytes != nil || record.Compressed.DeltaBytes > 0) && !record.hasWholePrivate()
+}
+
+func (record *Record) hasWholePrivate() bool {
+	return record.Private.Bytes != nil || record.Compressed.PrivateBytes > 0
 }
 
 // IsSpan reports whether the record consists of idle steps.
@@ -93,7 +99,7 @@ func (record *Record) Clone() Record {
 	for _, field := range [...]*[]byte{
 		&cloned.Public.Bytes, &cloned.Private.Bytes, &cloned.PrivateDelta.Bytes, &cloned.Output, &cloned.ReusedFrom,
 		(*[]byte)(&cloned.Idle.Path), (*[]byte)(&cloned.Attributes), (*[]byte)(&cloned.Send),
-		&cloned.Error, &cloned.ID, &cloned.Parent,
+		&cloned.Error, &cloned.ID, &cloned.Parent, &cloned.Compressed.Frame,
 	} {
 		*field = slices.Clone(*field)
 	}
@@ -119,6 +125,9 @@ const (
 	sectionError  = 1 << 34
 	sectionID     = 1 << 38
 	knownSections = sectionLimit - 1 | sectionError | sectionID
+
+	// sectionCompressed is not in knownSections, so code that cannot decompress never takes a value for absent.
+	sectionCompressed = 1 << 37
 
 	agentIndexBits = 24
 	wakeBits       = 2
@@ -183,6 +192,11 @@ var ErrMalformedRecord = errors.New("malformed record encoding")
 // sectionRemoved has no content. With sectionParent, then with sectionError, and then with sectionID:
 //
 //	field     the parent's id, the error, or the agent's id
+//
+// With sectionCompressed, where the fields of the values in the frame are absent:
+//
+//	uvarint   size of the private value, of the delta and of the output in the frame
+//	field     frame
 func AppendRecord(buffer []byte, record *Record) []byte {
 	header := int64(record.Agent)
 	if record.Idle.IsDeclared() {
@@ -220,6 +234,9 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	}
 	if record.IsRemoved {
 		header |= sectionRemoved
+	}
+	if record.Compressed.Frame != nil {
+		header |= sectionCompressed
 	}
 	buffer = appendNumbers(buffer, header, int64(record.Step), int64(record.Position.X), int64(record.Position.Y),
 		int64(record.Step-record.Public.Step), int64(record.Step-record.Private.Step), record.Latency.Microseconds())
@@ -268,6 +285,10 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	if header&sectionID != 0 {
 		buffer = appendField(buffer, record.ID)
 	}
+	if values := &record.Compressed; header&sectionCompressed != 0 {
+		buffer = appendNumbers(buffer, int64(values.PrivateBytes), int64(values.DeltaBytes), int64(values.OutputBytes))
+		buffer = appendField(buffer, values.Frame)
+	}
 	return buffer
 }
 
@@ -286,8 +307,17 @@ func appendField[Bytes string | ~[]byte](buffer []byte, field Bytes) []byte {
 // remaining bytes. The record's byte slices alias batch, and the backing array
 // of record.Usage is reused.
 func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
+	return decodeRecord(batch, record, knownSections)
+}
+
+// DecodeStoredRecord is DecodeRecord for a record that may have CompressedValues. It does not decompress them.
+func DecodeStoredRecord(batch []byte, record *Record) (remaining []byte, err error) {
+	return decodeRecord(batch, record, knownSections|sectionCompressed)
+}
+
+func decodeRecord(batch []byte, record *Record, allowedSections uint64) (remaining []byte, err error) {
 	decoder := recordDecoder{remaining: batch}
-	header := decoder.readNumber(knownSections)
+	header := decoder.readNumber(allowedSections)
 	record.Agent = AgentIndex(header % (1 << agentIndexBits))
 	record.Step = Step(decoder.readNumber(MaxStep))
 	record.Position.X = int32(decoder.readNumber(MaxCoordinate - 1))
@@ -344,7 +374,12 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 	if header&sectionID != 0 {
 		record.ID = decoder.readField()
 	}
-	if decoder.failed || header&^knownSections != 0 || record.Agent >= MaxAgentCount {
+	record.Compressed = CompressedValues{}
+	if header&sectionCompressed != 0 {
+		decoder.readCompressedSection(record)
+	}
+	if decoder.failed || header&^allowedSections != 0 || record.Agent >= MaxAgentCount ||
+		record.HasDelta() != (header&sectionDelta != 0) || record.Compressed.DeltaBytes > 0 && !record.HasDelta() {
 		return nil, ErrMalformedRecord
 	}
 	return decoder.remaining, nil
@@ -376,7 +411,7 @@ func (decoder *recordDecoder) readDeltaSection(record *Record) {
 	delta.Depth = int32(decoder.readNumber(MaxDeltaDepth))
 	delta.ChainBytes = int32(decoder.readNumber(math.MaxInt32))
 	delta.Bytes = decoder.readField()
-	if !record.HasDelta() || record.Private.Step != record.Step || delta.BaseStep == record.Step || delta.Depth == 0 {
+	if record.Private.Step != record.Step || delta.BaseStep == record.Step || delta.Depth == 0 {
 		*decoder = recordDecoder{failed: true}
 	}
 }

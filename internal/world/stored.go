@@ -38,7 +38,7 @@ func (record *Record) findStoredFormError(firstStep Step) error {
 	case record.IsSpan():
 		return record.findSpanError()
 	case record.Public.Bytes == nil,
-		record.Private.Step == record.Step && record.Private.Bytes == nil && !record.HasDelta():
+		record.Private.Step == record.Step && !record.hasWholePrivate() && !record.HasDelta():
 		return errors.New("lacks its public or private value")
 	case len(record.Public.Bytes) > MaxPublicBytes, len(record.Output) > MaxOutputBytes,
 		len(record.Private.Bytes)+len(record.PrivateDelta.Bytes) > MaxPrivateBytes,

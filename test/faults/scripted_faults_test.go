@@ -51,8 +51,9 @@ var scriptedCases = []targetedFault{
 		options{script: displacementScript, agentCount: 150, stepCount: 20}),
 	buildScriptedCase("held_idle_inputs", holdIdleInputs, options{script: sleeperScript}),
 	// These records are too large for the session, whose end would discard them. A Save stream delivers them late.
+	// The worker compresses their hexadecimal digits to at least half.
 	buildScriptedCase("late_results", deliverLateResults,
-		options{script: isolationScript, hasLargeValues: true, outputBytes: 65 << 10}),
+		options{script: isolationScript, hasLargeValues: true, outputBytes: 2 * 65 << 10}),
 	// These use a Save stream only if the coordinator's server does not lead their shard.
 	buildScriptedCase("late_small_results", deliverLateResults, options{script: isolationScript, hasLargeValues: true}),
 	{fault{"late_relayed_results", deliverLateRelayedResults, options{

@@ -6,6 +6,8 @@ package memory
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
@@ -48,7 +50,10 @@ type workload struct {
 }
 
 func listWorkloads() []workload {
-	value, whitespace := strings.Repeat("v", world.MaxPrivateBytes-16), strings.Repeat(" ", 16<<20)
+	random := make([]byte, world.MaxPrivateBytes) // A worker compresses the records that it holds.
+	_, _ = rand.Read(random)                      // It never fails.
+	value := base64.StdEncoding.EncodeToString(random)[:world.MaxPrivateBytes-16]
+	whitespace := strings.Repeat(" ", 16<<20)
 	respondIdle := func(int64) []string { return []string{"{}"} }
 	formatString := func(size int) string { return `"` + value[:size-2] + `"` }
 	longestPath := fmt.Sprintf(`{"idle":{"steps":%d,"wake":"never","path":[%s[0,0]]}}`,

@@ -41,6 +41,7 @@ type committer struct {
 	group       raftGroup
 	budget      *semaphore.Weighted
 	budgetBytes int64
+	pacer       *pacer
 
 	// mutex guards the fields below.
 	mutex          sync.Mutex
@@ -58,7 +59,9 @@ type committer struct {
 }
 
 func newCommitter(group raftGroup, budgetBytes int64) *committer {
-	committer := &committer{group: group, budget: semaphore.NewWeighted(budgetBytes), budgetBytes: budgetBytes}
+	committer := &committer{
+		group: group, budget: semaphore.NewWeighted(budgetBytes), budgetBytes: budgetBytes, pacer: newPacer(),
+	}
 	committer.dueTimer = time.AfterFunc(time.Hour, func() {
 		committer.updateQueue(func() { committer.isDue = len(committer.queue) > 0 })
 	})
@@ -150,7 +153,11 @@ func (committer *committer) dequeueEntry() (proposals []proposal, weight int64) 
 }
 
 func (committer *committer) proposeEntry(proposals []proposal, weight int64) {
+	proposalTime := time.Now()
 	finishEntry := func(err error) {
+		if now := time.Now(); err == nil {
+			committer.pacer.recordLatency(now, now.Sub(proposalTime))
+		}
 		for _, proposal := range proposals {
 			proposal.done(err)
 		}

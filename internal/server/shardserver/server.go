@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -33,12 +34,17 @@ type localShard struct {
 	committer *committer
 	// grants has grantBudgetBytes.
 	grants *semaphore.Weighted
+	// pacedGrants has maxWindowBytes.
+	pacedGrants *semaphore.Weighted
+	// stallLimiter bounds the rate of the paced runs while the store's flush is behind.
+	stallLimiter *rate.Limiter
 }
 
 func newLocalShard(id int, group raftGroup) *localShard {
 	return &localShard{
 		id: id, group: group, committer: newCommitter(group, proposalBudgetBytes),
-		grants: semaphore.NewWeighted(grantBudgetBytes),
+		grants: semaphore.NewWeighted(grantBudgetBytes), pacedGrants: semaphore.NewWeighted(maxWindowBytes),
+		stallLimiter: rate.NewLimiter(stallBytesPerSecond, minWindowBytes),
 	}
 }
 

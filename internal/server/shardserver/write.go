@@ -22,6 +22,7 @@ import (
 )
 
 // Applied requests are acknowledged after acknowledgmentDelay, or as soon as they total acknowledgmentBytes.
+// A paced one is acknowledged at once, since that frees slots which the other runs wait for.
 const (
 	acknowledgmentDelay = 250 * time.Millisecond
 	acknowledgmentBytes = 1 << 20
@@ -115,9 +116,22 @@ func (stream *saveStream) receiveRequests(ctx context.Context, request *pb.SaveR
 	return err
 }
 
-func (stream *saveStream) submitRequest(ctx context.Context, request *pb.SaveRequest, unapplied *sync.WaitGroup) error {
+func (stream *saveStream) submitRequest(
+	ctx context.Context, request *pb.SaveRequest, unapplied *sync.WaitGroup,
+) (err error) {
+	isPaced, releaseWindow := request.GetIsPaced(), func() {}
+	if isPaced {
+		if releaseWindow, err = stream.shard.waitForWindow(ctx, int64(request.GetAnnouncedBytes())); err != nil {
+			return err
+		}
+		defer func() {
+			if err != nil {
+				releaseWindow()
+			}
+		}()
+	}
 	if request.GetAnnouncedBytes() > 0 {
-		announced, release, err := stream.receiveAnnounced(ctx, request)
+		announced, release, err := stream.receiveAnnounced(ctx, request, releaseWindow)
 		if err != nil {
 			return err
 		}
@@ -133,10 +147,12 @@ func (stream *saveStream) submitRequest(ctx context.Context, request *pb.SaveReq
 		return err
 	}
 	size, maxDelay := proto.Size(request), time.Duration(request.GetMaxDelayMicroseconds())*time.Microsecond
+	stream.shard.committer.pacer.recordRequest(time.Now(), request.GetBatches())
 	unapplied.Add(1)
 	command := makeSaveCommand(request.GetBatches())
 	err = stream.shard.submitCommand(ctx, stream.term, command, maxDelay, func(err error) {
-		stream.finishRequest(runs, size, err)
+		releaseWindow()
+		stream.finishRequest(runs, size, isPaced, err)
 		unapplied.Done()
 	})
 	if err != nil {
@@ -176,7 +192,7 @@ func (stream *saveStream) checkRuns(runs []runGeneration, check func(*store.Stor
 	return convertError(err)
 }
 
-func (stream *saveStream) finishRequest(runs []runGeneration, size int, err error) {
+func (stream *saveStream) finishRequest(runs []runGeneration, size int, isPaced bool, err error) {
 	if err != nil {
 		stream.cancel(err)
 		return
@@ -188,7 +204,7 @@ func (stream *saveStream) finishRequest(runs []runGeneration, size int, err erro
 		stream.unacknowledgedRuns[run] = struct{}{}
 	}
 	stream.unacknowledgedBytes += size
-	if stream.unacknowledgedBytes >= acknowledgmentBytes {
+	if stream.unacknowledgedBytes >= acknowledgmentBytes || isPaced {
 		stream.timer.Reset(0)
 	} else if stream.appliedCount == stream.acknowledgedCount+1 {
 		stream.timer.Reset(acknowledgmentDelay)
@@ -208,5 +224,6 @@ func (stream *saveStream) sendAcknowledgment() error {
 	if err := stream.checkRuns(runs, (*store.Store).CheckSave); err != nil {
 		return err
 	}
-	return stream.Send(&pb.SaveResponse{AppliedRequestCount: count})
+	pacedRunUIDs := stream.shard.committer.pacer.getPacedRunUIDs()
+	return stream.Send(&pb.SaveResponse{AppliedRequestCount: count, PacedRunUids: pacedRunUIDs})
 }

@@ -194,6 +194,7 @@ const minSummarySavingBytes = 1 << 10
 
 // appendStoredSummary appends nothing unless a record of encodedBytes has a summary in the store.
 func appendStoredSummary(buffer []byte, record *world.Record, encodedBytes int) []byte {
+	encodedBytes += record.Compressed.GetSize() // However small the frame is, a summary saves its decompression.
 	if encodedBytes <= minSummarySavingBytes {
 		return buffer
 	}
@@ -223,7 +224,7 @@ func (update *update) writeRecord(run *run, record *world.Record, encoded []byte
 func decodeRecords(batch []byte, visit func(record *world.Record, encoded []byte) error) error {
 	var record world.Record
 	for len(batch) > 0 {
-		remaining, err := world.DecodeRecord(batch, &record)
+		remaining, err := world.DecodeStoredRecord(batch, &record)
 		if err != nil {
 			return err
 		}

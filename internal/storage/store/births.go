@@ -25,7 +25,7 @@ func decodeFamilies(
 		return visit(&parent, encodedParent, children)
 	}
 	for len(batch) > 0 {
-		remaining, err := world.DecodeRecord(batch, &next)
+		remaining, err := world.DecodeStoredRecord(batch, &next)
 		switch {
 		case err != nil:
 		case !next.IsBirth():

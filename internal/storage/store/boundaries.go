@@ -2,15 +2,25 @@ package store
 
 import (
 	"bytes"
+	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
 )
 
-// separatedRunCount is the number of most recently modified runs that get files of their own.
-// A flush thus has at most 2 * separatedRunCount + 1 spans a prefix, however many runs it holds.
-const separatedRunCount = 16
+const (
+	// separatedRunCount is the number of most recently modified runs that get files of their own at any size.
+	separatedRunCount = 16
+	// Any other run does once it has minSeparatedRecordCount records, whose keys then take about as long to rewrite as
+	// its files take to sync. Syncs delay a flush, so the threshold also grows with the number of unfinished runs.
+	minSeparatedRecordCount      = 16 << 10
+	separatedRecordCountIncrease = 128
+)
 
-// getFileBoundary ends a file at the next prefix, and at either end of a recently modified run.
+// getFileBoundary ends a file at the next prefix, and at either end of a large or recently modified run.
 //
 // A run appends to its own key range. A file that continued from there to the header or to
 // another growing run would overlap the older records in between, and compactions would
@@ -24,8 +34,17 @@ func (store *Store) getFileBoundary(firstKey []byte) (policy pebble.SpanPolicy, 
 	if prefix == prefixLedger || prefix == prefixMap { // Blob files have no second copy.
 		policy.ValueStoragePolicy = pebble.ValueStorageLowReadLatency
 	}
+	// Every flush of a period overlaps its earlier ones, so these are rewritten most, and are mostly hashes.
+	policy.PreferFastCompression = prefix == prefixMessageDigest
+	uids := store.recentlyModified.Keys()
+	if large := store.largeRuns.Load(); large != nil && slices.Contains(densePrefixes, prefix) {
+		index := sort.Search(len(*large), func(index int) bool {
+			return bytes.Compare(firstKey, makeRunLimit(prefix, (*large)[index])) < 0
+		})
+		uids = append(uids, (*large)[index:min(index+1, len(*large))]...)
+	}
 	limit = []byte{prefix + 1}
-	for _, uid := range store.recentlyModified.Keys() {
+	for _, uid := range uids {
 		for _, boundary := range [...][]byte{appendRunKey(nil, prefix, uid), makeRunLimit(prefix, uid)} {
 			if bytes.Compare(firstKey, boundary) < 0 && bytes.Compare(boundary, limit) < 0 {
 				limit = boundary
@@ -33,4 +52,42 @@ func (store *Store) getFileBoundary(firstKey []byte) (policy pebble.SpanPolicy, 
 		}
 	}
 	return policy, limit, nil
+}
+
+// densePrefixes may have a key for each record.
+var densePrefixes = []byte{prefixRecord, prefixSummary, prefixMessage, prefixMessageDigest}
+
+// largeRunSelector finds the runs that get files of their own by their size.
+type largeRunSelector struct {
+	unfinishedCount int64
+	candidates      []runSize
+}
+
+type runSize struct {
+	uid         world.RunUID
+	recordCount int64
+}
+
+// addRun must be called in the order of the UIDs.
+func (selector *largeRunSelector) addRun(stored *pb.StoredRun) {
+	progress := stored.GetProgress()
+	if progress.GetMinStep() < stored.GetDefinition().GetLastStep() {
+		selector.unfinishedCount++
+	}
+	idleSteps := progress.GetIdleSteps()
+	count := progress.GetSavedSteps() - idleSteps + idleSteps/world.SpanBlockSteps
+	if count >= minSeparatedRecordCount {
+		uid := world.RunUID(stored.GetDefinition().GetRunUid())
+		selector.candidates = append(selector.candidates, runSize{uid, count})
+	}
+}
+
+func (selector *largeRunSelector) selectRuns() *[]world.RunUID {
+	var uids []world.RunUID
+	for _, run := range selector.candidates {
+		if run.recordCount >= selector.unfinishedCount*separatedRecordCountIncrease {
+			uids = append(uids, run.uid)
+		}
+	}
+	return &uids
 }

@@ -154,7 +154,7 @@ func (table digestTable) addSentMessages(key, payload []byte) error {
 		return nil
 	}
 	var record world.Record
-	if _, err := world.DecodeRecord(payload, &record); err != nil {
+	if _, err := world.DecodeStoredRecord(payload, &record); err != nil {
 		return newContentError(key, "the record with key %x: %v", key, err)
 	}
 	table.addMessages(decodeTrailingUID(key[:runKeyBytes]), &record)

@@ -26,6 +26,8 @@ type recordReader struct {
 	// summaries, if not nil, is preferred to records.
 	summaries *cursor
 	record    world.Record
+	// content has the decompressed values of record. It is nil, or from contentPool.
+	content *[]byte
 	// verifiedNames has the buckets that have matched their digests during this read.
 	verifiedNames map[string]bool
 }
@@ -47,6 +49,7 @@ func newLookup(index int, key world.AgentStep) lookup {
 // reach handleError.
 func (store *Store) useReader(run *run, limit world.AgentStep, isSummary bool, read func(*recordReader) error) error {
 	reader := &recordReader{store: store, run: run}
+	defer reader.releaseContent()
 	var requestErr error
 	readWith := func(summaries *cursor) error {
 		reader.summaries = summaries
@@ -129,7 +132,7 @@ func (reader *recordReader) advanceLookup(lookup *lookup, visit func(int, *world
 		lookup.key.Step--
 		return nil
 	}
-	_, err = world.DecodeRecord(encoded, &reader.record)
+	_, err = world.DecodeStoredRecord(encoded, &reader.record)
 	if err != nil || reader.record.GetLastStep() < lookup.target {
 		return newMissingRecordError(reader.run.uid, world.AgentStep{Agent: lookup.key.Agent, Step: lookup.target})
 	}
@@ -154,6 +157,11 @@ func (reader *recordReader) visitPrivateChains(
 	lookups []lookup, visit func(index int, record *world.Record) (bool, error),
 ) error {
 	return reader.visitRecords(lookups, func(index int, record *world.Record) (world.Step, error) {
+		if record.Compressed.HasPrivate() {
+			if err := reader.decompressRecord(); err != nil {
+				return noStep, err
+			}
+		}
 		if record.Private.Step == record.Step {
 			if needsBase, err := visit(index, record); err != nil || !needsBase {
 				return noStep, err

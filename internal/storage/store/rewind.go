@@ -87,7 +87,7 @@ func (store *Store) verifyRewoundKeys(run *run, keptStep world.Step, progress *p
 func decodeCurrentRecord(iterator *pebble.Iterator, record *world.Record) error {
 	encoded, err := readValue(iterator)
 	if err == nil {
-		_, err = world.DecodeRecord(encoded, record)
+		_, err = world.DecodeStoredRecord(encoded, record)
 	}
 	return err
 }

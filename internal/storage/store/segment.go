@@ -71,7 +71,7 @@ func (segment *segment) fillChunk(reader *recordReader) error {
 				segment.chunk, segment.stepCount = append(segment.chunk, encoded...), segment.stepCount+int64(length)
 				err = segment.checkSize(len(segment.chunk))
 			} else {
-				err = segment.addRecord(&reader.record, encoded, resolution)
+				err = segment.addRecord(reader, encoded, resolution)
 			}
 			if err != nil {
 				return err
@@ -99,12 +99,19 @@ func (segment *segment) fillChunk(reader *recordReader) error {
 	return resolution.completeChunk(reader)
 }
 
-// addRecord decodes encoded into record, and adds it to the chunk or to resolution.
-func (segment *segment) addRecord(record *world.Record, encoded []byte, resolution *resolution) error {
-	if _, err := world.DecodeRecord(encoded, record); err != nil {
+// addRecord decodes encoded into reader.record, and adds it to the chunk or to resolution.
+func (segment *segment) addRecord(reader *recordReader, encoded []byte, resolution *resolution) error {
+	record := &reader.record
+	if _, err := world.DecodeStoredRecord(encoded, record); err != nil {
 		return err
 	}
-	isModified := segment.shapeRecord(record, record.Step)
+	isCompressed := record.Compressed.Frame != nil
+	if !segment.needsFrame(&record.Compressed) {
+		record.Compressed = world.CompressedValues{}
+	} else if err := reader.decompressRecord(); err != nil {
+		return err
+	}
+	isModified := segment.shapeRecord(record, record.Step) || isCompressed
 	if !segment.isComplete(record) {
 		source := world.AgentStep{Agent: record.Agent, Step: record.Private.Step}
 		if !segment.OmitPrivate {
@@ -121,6 +128,11 @@ func (segment *segment) addRecord(record *world.Record, encoded []byte, resoluti
 		segment.chunk = append(segment.chunk, encoded...)
 	}
 	return segment.checkSize(len(segment.chunk))
+}
+
+// needsFrame reports whether the scan returns any of values.
+func (scan *scan) needsFrame(values *world.CompressedValues) bool {
+	return !scan.isSummary && (!scan.OmitPrivate && values.HasPrivate() || !scan.OmitOutput && values.OutputBytes > 0)
 }
 
 // shapeRecord reduces record to what the scan returns of it at step, and reports whether that may change it.

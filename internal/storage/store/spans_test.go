@@ -53,7 +53,7 @@ func (test *historyTest) advanceAgents(t *rapid.T) {
 			records = append(records, history.addSpan(test.drawStep(next.Step, limit)), overlapping)
 		}
 	}
-	command := makeFencedSave(testUID, test.generation, records...)
+	command := makeFencedSave(testUID, test.generation, compressSome(test.random, records)...)
 	require.NoError(t, test.store.ValidateCommand(command))
 	test.log = append(test.log, command)
 }

@@ -36,8 +36,8 @@ var (
 	ErrWrongGeneration = errors.New("generation is not the run's current one")
 	ErrSealed          = errors.New("run is sealed until the coordinator reopens it")
 	ErrInvalidArgument = errors.New("invalid argument")
-	// ErrUnresolvable reports a delta or span that contradicts the records before it. Every replica has
-	// the same one, and no other record is affected.
+	// ErrUnresolvable reports a delta or span that contradicts the records before it, or a frame that contradicts its
+	// record. Every replica has the same one, and no other record is affected.
 	ErrUnresolvable = errors.New("saved record cannot be resolved")
 
 	errRepairedDuringRead = errors.New("a repair replaced files of the record store during the read")
@@ -88,7 +88,8 @@ type Store struct {
 	// It keeps measurements rare, because they wait for any write of the manifest.
 	sublevelEstimate atomic.Int32
 
-	buffer writeBuffer
+	buffer       writeBuffer
+	flushBacklog flushBacklog
 
 	// These are held while a file and its second copy are compared or updated.
 	manifestCopyMutex, tableCopyMutex sync.Mutex
@@ -118,6 +119,8 @@ type Store struct {
 
 	// recentlyModified holds the runs that get files of their own.
 	recentlyModified *lru.Cache[world.RunUID, struct{}]
+	// largeRuns has the other ones in ascending order, as of the last listChangingRanges, or is nil.
+	largeRuns atomic.Pointer[[]world.RunUID]
 	// These wake runMaintenance.
 	hasGarbage, hasCompacted contexts.Signal
 

@@ -92,12 +92,14 @@ func (store *Store) updateTableCopy(path string, needsCopy bool) error {
 	return nil
 }
 
-// listChangingRanges returns the ranges of the metadata, and of the keys from which clocks are loaded.
+// listChangingRanges returns the ranges of the metadata, and of the keys from which clocks are loaded. Since
+// it reads every run after each compaction, it also updates store.largeRuns.
 func (store *Store) listChangingRanges(database *pebble.DB) ([]pebble.KeyRange, error) {
-	ranges := listMetadataRanges()
+	ranges, selector := listMetadataRanges(), largeRunSelector{}
 	err := iterateRange(database, makePrefixRange(prefixRun), func(iterator *pebble.Iterator) error {
 		stored := new(pb.StoredRun)
 		err := decodeMessage(iterator, stored)
+		selector.addRun(stored)
 		if progress := stored.GetProgress(); progress.GetMinStep() < stored.GetDefinition().GetLastStep() {
 			run := newRun(store.config, stored, nil)
 			records := run.makeCoveringRange(world.Step(progress.GetMinStep())+1, progress)
@@ -108,6 +110,7 @@ func (store *Store) listChangingRanges(database *pebble.DB) ([]pebble.KeyRange, 
 		}
 		return err
 	})
+	store.largeRuns.Store(selector.selectRuns())
 	return ranges, err
 }
 

@@ -141,8 +141,8 @@ func (layout layout) validateRecord(record *world.Record) error {
 		return newArgumentError("a span of agent %d ends at step %d, above last_step %d",
 			record.Agent, record.GetLastStep(), layout.lastStep)
 	}
-	if record.HasDelta() {
-		// Only a read finds a well-formed delta that does not fit its base: see ErrUnresolvable.
+	if record.PrivateDelta.Bytes != nil {
+		// Only a read finds a well-formed delta that does not fit its base, or a wrong frame: see ErrUnresolvable.
 		if _, err := delta.Apply(nil, nil, record.PrivateDelta.Bytes); errors.Is(err, delta.ErrMalformed) {
 			return newArgumentError("step %d of agent %d has a %v", record.Step, record.Agent, err)
 		}

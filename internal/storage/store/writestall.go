@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,4 +41,26 @@ func (store *Store) needsWriteStall() (isNeeded bool) {
 		return nil
 	})
 	return isNeeded
+}
+
+// flushBacklog caches the result of IsFlushBehind for stallPollInterval.
+type flushBacklog struct {
+	mutex           sync.Mutex
+	measurementTime time.Time
+	isBehind        bool
+}
+
+// IsFlushBehind reports whether a full memtable waits for the flush of another. Two memtables later, Apply blocks.
+func (store *Store) IsFlushBehind() bool {
+	backlog := &store.flushBacklog
+	backlog.mutex.Lock()
+	defer backlog.mutex.Unlock()
+	if time.Since(backlog.measurementTime) >= stallPollInterval {
+		_ = store.useDatabase(func(database *pebble.DB) error {
+			backlog.isBehind = database.Metrics().MemTable.Count >= memtablesPerStore-1
+			return nil
+		})
+		backlog.measurementTime = time.Now()
+	}
+	return backlog.isBehind
 }

@@ -38,6 +38,8 @@ type call struct {
 	responder *pb.Responder
 	// record is set from a successful FinishCall until it is saved or the call is aborted.
 	record []byte
+	// withheldBytes is the call's part of shard.withheldBytes.
+	withheldBytes int
 	// isRecordHeld is set if the ActionSave for record follows TakeMessage instead of FinishCall.
 	isRecordHeld bool
 	// hasUndecidedName is set from HoldRecord until DecideNames.
@@ -168,6 +170,7 @@ func (table *Table) FinishCall(task *Task, report *pb.CallReport, record []byte)
 		// The coordinator may respond by backing off or by avoiding this worker.
 		defer table.abortWaitingCalls()
 	}
+	call.selectQueue()
 	isOverLimit := call.shard.unacknowledgedBytes+len(record) > table.limits.UnacknowledgedBytes
 	call.isRecordHeld = call.isSaving() && !isOverLimit && task.HasBatchedReport &&
 		report.GetLatencyMicroseconds() < maxHeldLatencyMicroseconds
@@ -176,7 +179,8 @@ func (table *Table) FinishCall(task *Task, report *pb.CallReport, record []byte)
 		// unacknowledged bytes.
 		table.setPhase(task, phaseWithheld)
 		table.updateBarrier(call)
-		call.shard.withheld = append(call.shard.withheld, call)
+		call.shard.withheld, call.withheldBytes = append(call.shard.withheld, call), len(record)
+		call.shard.withheldBytes += call.withheldBytes
 	} else {
 		table.queueReport(call)
 	}

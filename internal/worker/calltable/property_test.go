@@ -71,7 +71,9 @@ func (driver *randomDriver) performActions() {
 		case ActionCall:
 			driver.scheduleEvent(func() { driver.beginCall(driver.calls[action.Task.CallID]) })
 		case ActionSave:
-			driver.scheduleEvent(func() { driver.sendRecords(action.Shard) })
+			driver.scheduleEvent(func() { driver.sendRecords(driver.table.TakeRecords(action.Shard, 1<<20)) })
+		case ActionSavePaced:
+			driver.scheduleEvent(func() { driver.sendRecords(driver.table.TakePacedRecords(action.Shard, 1<<20)) })
 		case ActionSendMessage:
 			driver.scheduleEvent(driver.sendMessage)
 		}
@@ -152,8 +154,8 @@ func (driver *randomDriver) beginCall(call *trackedCall) {
 	})
 }
 
-func (driver *randomDriver) sendRecords(shard int) {
-	for _, record := range driver.table.TakeRecords(shard, 1<<20) {
+func (driver *randomDriver) sendRecords(records []Record) {
+	for _, record := range records {
 		call := driver.calls[binary.LittleEndian.Uint64(record.Bytes)]
 		driver.require(record.Generation == driver.generation, "a record has an earlier session's generation")
 		driver.require(record.Generation == call.confirmedGeneration, "a record's input has not proved true")
@@ -164,6 +166,7 @@ func (driver *randomDriver) sendRecords(shard int) {
 				return
 			}
 			call.saved = call.saved || record.Generation == driver.generation
+			driver.table.SetPacedRuns(record.GetShard(), []uint64{call.task.CallID / 2 % 3})
 			driver.table.MarkSaved([]Record{record})
 		})
 	}
@@ -292,7 +295,8 @@ func checkRandomEvents(t *testing.T, batchesReports bool) {
 		driver.require(table.freeSlotCount == limits.SlotCount, "a slot was never freed")
 		driver.require(table.queuedBytes == 0 && table.requestBytes == 0, "input bytes were never freed")
 		for _, shard := range table.shards {
-			driver.require(shard.unacknowledgedBytes == 0, "record bytes were never freed")
+			driver.require(shard.unacknowledgedBytes == 0 && shard.paced.unacknowledgedBytes == 0 &&
+				shard.withheldBytes == 0 && shard.paced.withheldBytes == 0, "record bytes were never freed")
 		}
 	}
 	require.Greater(t, recheckedCount, 1000, "too few results were saved after a recheck")

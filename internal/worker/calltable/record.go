@@ -1,6 +1,8 @@
 package calltable
 
 import (
+	"slices"
+
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
@@ -13,6 +15,14 @@ type shard struct {
 	withheld queue[*call]
 	// unacknowledgedBytes covers sent and unsent records.
 	unacknowledgedBytes int
+	// withheldBytes is the part of unacknowledgedBytes whose calls are in phaseWithheld.
+	withheldBytes int
+
+	// paced holds the records of pacedRunUIDs, so that neither their backlog nor their limit delays any other.
+	// It has no paced runs of its own.
+	paced        *shard
+	pacedRunUIDs []uint64
+	isPaced      bool
 }
 
 // Record is an immutable result on its way to a shard.
@@ -42,9 +52,21 @@ func (call *call) isSaving() bool {
 
 func (table *Table) getShard(id int) *shard {
 	if table.shards[id] == nil {
-		table.shards[id] = &shard{id: id}
+		table.shards[id] = &shard{id: id, paced: &shard{id: id, isPaced: true}}
 	}
 	return table.shards[id]
+}
+
+// SetPacedRuns selects the runs whose later records TakePacedRecords returns. uids is ascending, and is retained.
+func (table *Table) SetPacedRuns(shardID int, uids []uint64) {
+	table.getShard(shardID).pacedRunUIDs = uids
+}
+
+// selectQueue requires that call.shard does not count the record yet.
+func (call *call) selectQueue() {
+	if _, isPaced := slices.BinarySearch(call.shard.pacedRunUIDs, uint64(call.Run)); isPaced {
+		call.shard = call.shard.paced
+	}
 }
 
 // saveIfConfirmed must be called when a call gets its record, and when it becomes confirmed.
@@ -54,6 +76,7 @@ func (table *Table) saveIfConfirmed(call *call) bool {
 	if !call.isSaving() {
 		return false
 	}
+	call.selectQueue()
 	call.shard.unsent.pushCall(call)
 	call.shard.unacknowledgedBytes += len(call.record)
 	if !call.isRecordHeld {
@@ -63,13 +86,26 @@ func (table *Table) saveIfConfirmed(call *call) bool {
 }
 
 func (table *Table) addSaveAction(shard *shard) {
-	table.actions = append(table.actions, Action{Kind: ActionSave, Shard: shard.id})
+	kind := ActionSave
+	if shard.isPaced {
+		kind = ActionSavePaced
+	}
+	table.actions = append(table.actions, Action{Kind: kind, Shard: shard.id})
 }
 
 // TakeRecords returns unsent records of the shard's runs in turn, until they reach targetBytes. The driver
 // sends them only while the session's lease is live, and passes them to MarkSaved or ResendRecords.
-func (table *Table) TakeRecords(shardID, targetBytes int) (records []Record) {
-	for shard := table.getShard(shardID); !shard.unsent.isEmpty() && targetBytes > 0; {
+func (table *Table) TakeRecords(shardID, targetBytes int) []Record {
+	return table.getShard(shardID).takeRecords(targetBytes)
+}
+
+// TakePacedRecords is TakeRecords for the runs of SetPacedRuns.
+func (table *Table) TakePacedRecords(shardID, targetBytes int) []Record {
+	return table.getShard(shardID).paced.takeRecords(targetBytes)
+}
+
+func (shard *shard) takeRecords(targetBytes int) (records []Record) {
+	for !shard.unsent.isEmpty() && targetBytes > 0 {
 		call := shard.unsent.popCall()
 		if call.isSaving() {
 			records = append(records, Record{call.Run, call.generation, call.record, call.isRecordHeld, call, shard})
@@ -113,18 +149,25 @@ func (table *Table) dropRecord(call *call) {
 	table.removeIfComplete(call)
 }
 
-// releaseRecordBytes precedes the end of call.isSaving.
+// releaseRecordBytes precedes the end of call.isSaving. It releases as many withheld reports as then fit in the limit,
+// so slots become free at the pace of the acknowledgments, and other runs never wait long for one.
 func (table *Table) releaseRecordBytes(call *call) {
 	shard := call.shard
 	shard.unacknowledgedBytes -= len(call.record)
-	if shard.unacknowledgedBytes <= table.limits.UnacknowledgedBytes {
-		for len(shard.withheld) > 0 {
-			table.releaseWithheldReport(shard.withheld.pop())
-		}
+	call.clearWithheldBytes()
+	for len(shard.withheld) > 0 && shard.unacknowledgedBytes-shard.withheldBytes+shard.withheld[0].withheldBytes <=
+		table.limits.UnacknowledgedBytes {
+		table.releaseWithheldReport(shard.withheld.pop())
 	}
 }
 
+func (call *call) clearWithheldBytes() {
+	call.shard.withheldBytes -= call.withheldBytes
+	call.withheldBytes = 0
+}
+
 func (table *Table) releaseWithheldReport(call *call) {
+	call.clearWithheldBytes()
 	if call.phase == phaseWithheld {
 		table.queueReport(call)
 	}

@@ -37,6 +37,7 @@ type Limits struct {
 	// QueuedBytes limits the sum of Task.QueuedBytes before ActionLoad.
 	QueuedBytes int
 	// UnacknowledgedBytes is the size of one shard's records above which finished calls keep their slots.
+	// Those of its paced runs count separately.
 	UnacknowledgedBytes int
 }
 
@@ -109,6 +110,8 @@ const (
 	ActionExtend
 	// ActionSave means that TakeRecords has records for Shard.
 	ActionSave
+	// ActionSavePaced means that TakePacedRecords has.
+	ActionSavePaced
 	// ActionSendMessage means that TakeMessage has something new.
 	ActionSendMessage
 )
