@@ -49,9 +49,20 @@ backlog is a step and an ordinal, since it must not depend on a slot.
 spatial index and wakes its waiters, and the archive keeps its last states. An unknown id in `follows` is either long removed or born on a
 shard whose feed lags. Its first step tells which: once the lowest clock has reached that step, it is removed.
 
-**Names.** The ids in the request, and a response's own children, are valid without a lookup. For another id with the first step f, the worker asks
-all shards. The answer is final if one has the id, or if every shard's lowest clock is at least f. Otherwise the response waits, which cannot
-deadlock because f is below its step. Only a model that computes or invents the id of a child that it has never seen can wait.
+**Names.** A response's own id, children and `follows` are valid without a lookup. For another id with the first step f, the worker asks
+all shards, and refuses the response at once if none has the id and every shard's lowest clock is at least f. Otherwise the record depends on a
+step that is not part of its input, so it waits until the coordinator has used that birth, or all of step f, and the worker then asks again. That
+cannot deadlock, because f is below the response's step. It is repeated whenever the call gets a generation.
+
+| Rule | Result |
+| --- | --- |
+| One lookup, polled until it is final (the first version) | Wrong twice. The answer outlived a rollback, since a recheck compares only the request. And a shard that loses a birth before the coordinator has used it is reopened in the same generation, so the cached answer stayed. |
+| Look up again in a recheck | Fixes only the first. |
+| Wait until the lowest clock is f | Right, but a message to a newborn neighbor would wait for the slowest agent of the town. |
+| **The coordinator confirms the birth or the step** | Chosen. It costs a round trip and a second lookup, which is cached, for a response that names a child. A wait needs no polling. |
+
+A result that waits has reported its cost, so the budget charges that instead of the maximum. Before, it could pause a strict budget early, and under an
+estimated one the dispatcher discarded it to end the deadlock. After a failover its cost is unknown again until it is saved.
 
 **Failover.** A load reads the agents that exist at its first step, and then the later records, so its cost follows the living agents. It
 applies each step's births before that step's other records. Besides the usual check of the cut, two facts prove a rollback: a saved name whose
@@ -73,7 +84,7 @@ their recipient. **`diff`** matches agents by id, and holds one flag for each.
   runs. The test was wrong: such a response must wait until the birth is saved. With that wait, 6,000 random towns equaled lockstep across
   failovers, and none deadlocked.
 - A run with a spent budget never paused: a result that waited for a name counted as a call in flight, and the budget allowed no call that would
-  decide it. Workers now report such results. If only their reservation blocks an estimated budget, the dispatcher discards them.
+  decide it. Workers now report such results.
 - 1 of 400 simulated seeds repeated a call. A rollback led to a history that removed the agent, which discards its later results, and a second
   rollback brought the first history back. The oracle now treats that like a failed recheck.
 
@@ -96,6 +107,4 @@ CPU time, which is that of all of outstep's processes, says anything. 100,000 li
 | Balance | A town that descends from few agents uses few shards. A restore could spread the children that are born below the load's first step. |
 | Index limit | The run pauses once a shard has 10^7 / shard count indexes. No test reaches that. |
 | Cost of history | A fork lists its origin's ids, and `verify` its names, by reading from the first step. A replica loads 8 bytes for each life. |
-| Rollback of a named birth | A load finds a saved name without a birth. But a worker's unsaved result keeps its verdict through a rollback, since a recheck compares only the request. `verify` finds that. The recheck must look the names up again. |
-| Messages to a child whose feed lags | No simulated seed names a child that its request does not show, and a planted bug there survived. Only the hive model of the end-to-end tests does. |
 | Ties | Many agents at one point cost a linear search under `max_neighbors`, because the tree is ordered by index. |

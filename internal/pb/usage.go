@@ -167,8 +167,12 @@ type Spending struct {
 // ComputeSpending returns the state of the budget for one usage name: the higher of two counts. The records include
 // the costs whose reports a crash has lost, but only the reports show which responses lack the name.
 func (run *Run) ComputeSpending(name string, progress *Progress) Spending {
-	fromRecords := run.ComputeRecordedSpending(name, progress)
-	fromReports := fromRecords.RecountFromReports()
+	return run.ComputeRecordedSpending(name, progress).SelectHigherCount()
+}
+
+// SelectHigherCount turns a result of ComputeRecordedSpending into that of ComputeSpending.
+func (spending Spending) SelectHigherCount() Spending {
+	fromRecords, fromReports := spending, spending.RecountFromReports()
 	// Sums of the same fractions differ with their order.
 	const minDifferenceInCalls = 1e-6
 	if fromReports.EstimateTotal()-fromRecords.EstimateTotal() > minDifferenceInCalls*fromRecords.GetUnknownCost() {

@@ -122,9 +122,9 @@ type WorkerMessage struct {
 	// Results that could be saved, except that the run's description does not list their responder. Each waits for a
 	// recheck or a cancellation. Its report is in this message or in an earlier one.
 	HeldResults []*HeldResult `protobuf:"bytes,60,rep,name=held_results,json=heldResults,proto3" json:"held_results,omitempty"`
-	// Results that could be saved, except that they name a child that an unsaved step may spawn. The worker saves or
-	// discards each once that step is saved.
-	UndecidedCallIds []uint64 `protobuf:"varint,61,rep,packed,name=undecided_call_ids,json=undecidedCallIds,proto3" json:"undecided_call_ids,omitempty"`
+	// Results that could be saved, except that they depend on whether children exist. Each waits for a confirmation or a
+	// cancellation. Its report is in this message or in an earlier one.
+	UndecidedResults []*UndecidedResult `protobuf:"bytes,61,rep,name=undecided_results,json=undecidedResults,proto3" json:"undecided_results,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -229,9 +229,61 @@ func (x *WorkerMessage) GetHeldResults() []*HeldResult {
 	return nil
 }
 
-func (x *WorkerMessage) GetUndecidedCallIds() []uint64 {
+func (x *WorkerMessage) GetUndecidedResults() []*UndecidedResult {
 	if x != nil {
-		return x.UndecidedCallIds
+		return x.UndecidedResults
+	}
+	return nil
+}
+
+type UndecidedResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CallId        uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	ChildIds      []string               `protobuf:"bytes,2,rep,name=child_ids,json=childIds,proto3" json:"child_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndecidedResult) Reset() {
+	*x = UndecidedResult{}
+	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndecidedResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndecidedResult) ProtoMessage() {}
+
+func (x *UndecidedResult) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndecidedResult.ProtoReflect.Descriptor instead.
+func (*UndecidedResult) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UndecidedResult) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *UndecidedResult) GetChildIds() []string {
+	if x != nil {
+		return x.ChildIds
 	}
 	return nil
 }
@@ -247,7 +299,7 @@ type HeldResult struct {
 
 func (x *HeldResult) Reset() {
 	*x = HeldResult{}
-	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	mi := &file_outstep_v1_work_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +311,7 @@ func (x *HeldResult) String() string {
 func (*HeldResult) ProtoMessage() {}
 
 func (x *HeldResult) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	mi := &file_outstep_v1_work_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +324,7 @@ func (x *HeldResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldResult.ProtoReflect.Descriptor instead.
 func (*HeldResult) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HeldResult) GetCallId() uint64 {
@@ -300,7 +352,7 @@ type SessionSave struct {
 
 func (x *SessionSave) Reset() {
 	*x = SessionSave{}
-	mi := &file_outstep_v1_work_proto_msgTypes[2]
+	mi := &file_outstep_v1_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +364,7 @@ func (x *SessionSave) String() string {
 func (*SessionSave) ProtoMessage() {}
 
 func (x *SessionSave) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[2]
+	mi := &file_outstep_v1_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +377,7 @@ func (x *SessionSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSave.ProtoReflect.Descriptor instead.
 func (*SessionSave) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SessionSave) GetId() uint64 {
@@ -369,7 +421,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_outstep_v1_work_proto_msgTypes[3]
+	mi := &file_outstep_v1_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +433,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[3]
+	mi := &file_outstep_v1_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +446,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Announcement) GetWorkerId() uint64 {
@@ -473,7 +525,7 @@ type CachedValues struct {
 
 func (x *CachedValues) Reset() {
 	*x = CachedValues{}
-	mi := &file_outstep_v1_work_proto_msgTypes[4]
+	mi := &file_outstep_v1_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +537,7 @@ func (x *CachedValues) String() string {
 func (*CachedValues) ProtoMessage() {}
 
 func (x *CachedValues) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[4]
+	mi := &file_outstep_v1_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +550,7 @@ func (x *CachedValues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedValues.ProtoReflect.Descriptor instead.
 func (*CachedValues) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CachedValues) GetRunUid() uint64 {
@@ -540,7 +592,7 @@ type AnnouncedCall struct {
 
 func (x *AnnouncedCall) Reset() {
 	*x = AnnouncedCall{}
-	mi := &file_outstep_v1_work_proto_msgTypes[5]
+	mi := &file_outstep_v1_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +604,7 @@ func (x *AnnouncedCall) String() string {
 func (*AnnouncedCall) ProtoMessage() {}
 
 func (x *AnnouncedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[5]
+	mi := &file_outstep_v1_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +617,7 @@ func (x *AnnouncedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnouncedCall.ProtoReflect.Descriptor instead.
 func (*AnnouncedCall) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AnnouncedCall) GetCallId() uint64 {
@@ -657,7 +709,7 @@ type CallReport struct {
 
 func (x *CallReport) Reset() {
 	*x = CallReport{}
-	mi := &file_outstep_v1_work_proto_msgTypes[6]
+	mi := &file_outstep_v1_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +721,7 @@ func (x *CallReport) String() string {
 func (*CallReport) ProtoMessage() {}
 
 func (x *CallReport) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[6]
+	mi := &file_outstep_v1_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +734,7 @@ func (x *CallReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReport.ProtoReflect.Descriptor instead.
 func (*CallReport) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CallReport) GetCallId() uint64 {
@@ -811,7 +863,8 @@ type CoordinatorMessage struct {
 	// The worker reads uid, name, spec, model_changes and provenance.
 	Runs  []*Run  `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	Tasks []*Task `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	// Predictions whose input proved true. They continue as ordinary calls.
+	// Predictions whose input proved true, which continue as ordinary calls, and undecided results for which the
+	// coordinator has every step that could spawn one of the children.
 	ConfirmedCallIds []uint64 `protobuf:"varint,3,rep,packed,name=confirmed_call_ids,json=confirmedCallIds,proto3" json:"confirmed_call_ids,omitempty"`
 	// Calls to abort and results to discard. Unknown ids are ignored.
 	CanceledCallIds []uint64 `protobuf:"varint,4,rep,packed,name=canceled_call_ids,json=canceledCallIds,proto3" json:"canceled_call_ids,omitempty"`
@@ -843,7 +896,7 @@ type CoordinatorMessage struct {
 
 func (x *CoordinatorMessage) Reset() {
 	*x = CoordinatorMessage{}
-	mi := &file_outstep_v1_work_proto_msgTypes[7]
+	mi := &file_outstep_v1_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +908,7 @@ func (x *CoordinatorMessage) String() string {
 func (*CoordinatorMessage) ProtoMessage() {}
 
 func (x *CoordinatorMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[7]
+	mi := &file_outstep_v1_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +921,7 @@ func (x *CoordinatorMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorMessage.ProtoReflect.Descriptor instead.
 func (*CoordinatorMessage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CoordinatorMessage) GetRuns() []*Run {
@@ -1018,7 +1071,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_outstep_v1_work_proto_msgTypes[8]
+	mi := &file_outstep_v1_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1083,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[8]
+	mi := &file_outstep_v1_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1096,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Task) GetCallId() uint64 {
@@ -1149,7 +1202,7 @@ var File_outstep_v1_work_proto protoreflect.FileDescriptor
 const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/work.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xf7\x03\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x93\x04\n" +
 	"\rWorkerMessage\x12<\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x18.outstep.v1.AnnouncementR\fannouncement\x120\n" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
@@ -1160,8 +1213,11 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\awarning\x18\a \x01(\tR\awarning\x12.\n" +
 	"\x13cannot_send_records\x18\b \x01(\bR\x11cannotSendRecords\x120\n" +
 	"\x14returned_recheck_ids\x18\t \x03(\x04R\x12returnedRecheckIds\x129\n" +
-	"\fheld_results\x18< \x03(\v2\x16.outstep.v1.HeldResultR\vheldResults\x12,\n" +
-	"\x12undecided_call_ids\x18= \x03(\x04R\x10undecidedCallIds\"Z\n" +
+	"\fheld_results\x18< \x03(\v2\x16.outstep.v1.HeldResultR\vheldResults\x12H\n" +
+	"\x11undecided_results\x18= \x03(\v2\x1b.outstep.v1.UndecidedResultR\x10undecidedResults\"G\n" +
+	"\x0fUndecidedResult\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x1b\n" +
+	"\tchild_ids\x18\x02 \x03(\tR\bchildIds\"Z\n" +
 	"\n" +
 	"HeldResult\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x123\n" +
@@ -1283,49 +1339,51 @@ func file_outstep_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_outstep_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_outstep_v1_work_proto_goTypes = []any{
 	(Outcome)(0),                // 0: outstep.v1.Outcome
 	(*WorkerMessage)(nil),       // 1: outstep.v1.WorkerMessage
-	(*HeldResult)(nil),          // 2: outstep.v1.HeldResult
-	(*SessionSave)(nil),         // 3: outstep.v1.SessionSave
-	(*Announcement)(nil),        // 4: outstep.v1.Announcement
-	(*CachedValues)(nil),        // 5: outstep.v1.CachedValues
-	(*AnnouncedCall)(nil),       // 6: outstep.v1.AnnouncedCall
-	(*CallReport)(nil),          // 7: outstep.v1.CallReport
-	(*CoordinatorMessage)(nil),  // 8: outstep.v1.CoordinatorMessage
-	(*Task)(nil),                // 9: outstep.v1.Task
-	nil,                         // 10: outstep.v1.Announcement.CallCountsEntry
-	nil,                         // 11: outstep.v1.CallReport.UsageEntry
-	(*Responder)(nil),           // 12: outstep.v1.Responder
-	(*SaveRequest)(nil),         // 13: outstep.v1.SaveRequest
-	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
-	(*Run)(nil),                 // 15: outstep.v1.Run
-	(*Input)(nil),               // 16: outstep.v1.Input
+	(*UndecidedResult)(nil),     // 2: outstep.v1.UndecidedResult
+	(*HeldResult)(nil),          // 3: outstep.v1.HeldResult
+	(*SessionSave)(nil),         // 4: outstep.v1.SessionSave
+	(*Announcement)(nil),        // 5: outstep.v1.Announcement
+	(*CachedValues)(nil),        // 6: outstep.v1.CachedValues
+	(*AnnouncedCall)(nil),       // 7: outstep.v1.AnnouncedCall
+	(*CallReport)(nil),          // 8: outstep.v1.CallReport
+	(*CoordinatorMessage)(nil),  // 9: outstep.v1.CoordinatorMessage
+	(*Task)(nil),                // 10: outstep.v1.Task
+	nil,                         // 11: outstep.v1.Announcement.CallCountsEntry
+	nil,                         // 12: outstep.v1.CallReport.UsageEntry
+	(*Responder)(nil),           // 13: outstep.v1.Responder
+	(*SaveRequest)(nil),         // 14: outstep.v1.SaveRequest
+	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
+	(*Run)(nil),                 // 16: outstep.v1.Run
+	(*Input)(nil),               // 17: outstep.v1.Input
 }
 var file_outstep_v1_work_proto_depIdxs = []int32{
-	4,  // 0: outstep.v1.WorkerMessage.announcement:type_name -> outstep.v1.Announcement
-	7,  // 1: outstep.v1.WorkerMessage.reports:type_name -> outstep.v1.CallReport
-	3,  // 2: outstep.v1.WorkerMessage.saves:type_name -> outstep.v1.SessionSave
-	2,  // 3: outstep.v1.WorkerMessage.held_results:type_name -> outstep.v1.HeldResult
-	12, // 4: outstep.v1.HeldResult.responder:type_name -> outstep.v1.Responder
-	13, // 5: outstep.v1.SessionSave.request:type_name -> outstep.v1.SaveRequest
-	6,  // 6: outstep.v1.Announcement.calls:type_name -> outstep.v1.AnnouncedCall
-	10, // 7: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
-	14, // 8: outstep.v1.Announcement.round_trip_time:type_name -> google.protobuf.Duration
-	5,  // 9: outstep.v1.Announcement.cached_values:type_name -> outstep.v1.CachedValues
-	0,  // 10: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
-	14, // 11: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
-	11, // 12: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
-	12, // 13: outstep.v1.CallReport.responder:type_name -> outstep.v1.Responder
-	15, // 14: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
-	9,  // 15: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
-	16, // 16: outstep.v1.Task.input:type_name -> outstep.v1.Input
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 0: outstep.v1.WorkerMessage.announcement:type_name -> outstep.v1.Announcement
+	8,  // 1: outstep.v1.WorkerMessage.reports:type_name -> outstep.v1.CallReport
+	4,  // 2: outstep.v1.WorkerMessage.saves:type_name -> outstep.v1.SessionSave
+	3,  // 3: outstep.v1.WorkerMessage.held_results:type_name -> outstep.v1.HeldResult
+	2,  // 4: outstep.v1.WorkerMessage.undecided_results:type_name -> outstep.v1.UndecidedResult
+	13, // 5: outstep.v1.HeldResult.responder:type_name -> outstep.v1.Responder
+	14, // 6: outstep.v1.SessionSave.request:type_name -> outstep.v1.SaveRequest
+	7,  // 7: outstep.v1.Announcement.calls:type_name -> outstep.v1.AnnouncedCall
+	11, // 8: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
+	15, // 9: outstep.v1.Announcement.round_trip_time:type_name -> google.protobuf.Duration
+	6,  // 10: outstep.v1.Announcement.cached_values:type_name -> outstep.v1.CachedValues
+	0,  // 11: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
+	15, // 12: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
+	12, // 13: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
+	13, // 14: outstep.v1.CallReport.responder:type_name -> outstep.v1.Responder
+	16, // 15: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
+	10, // 16: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
+	17, // 17: outstep.v1.Task.input:type_name -> outstep.v1.Input
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_work_proto_init() }
@@ -1343,7 +1401,7 @@ func file_outstep_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_work_proto_rawDesc), len(file_outstep_v1_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

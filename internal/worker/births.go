@@ -10,8 +10,8 @@ import (
 	"outstep/internal/world"
 )
 
-// undecidedNameInterval is the time between the lookups of a name that an unsaved step decides.
-const undecidedNameInterval = 100 * time.Millisecond
+// nameCheckInterval separates the lookups of a child that a shard cannot rule out, as before its idle steps are saved.
+const nameCheckInterval = 100 * time.Millisecond
 
 // FindFirstSteps implements model.LifeFinder. In a run with births, a lookup returns steps in place of indexes.
 func (task *task) FindFirstSteps(ids []string) (map[string]world.Step, error) {
@@ -23,30 +23,47 @@ func (task *task) FindFirstSteps(ids []string) (map[string]world.Step, error) {
 	return firstSteps, err
 }
 
-// decideNames follows the report of a call whose record is held. A draining worker gives the record up, because the
-// step that decides may need another worker.
-func (task *task) decideNames(ids []string) {
-	worker, cache := task.session.worker, &task.settings.idCache
-	for isUndecided := true; isUndecided && contexts.Sleep(worker.ctx, undecidedNameInterval); {
-		isInvalid := false
-		batch, first, end := cache.findOrEnqueue(task.getIDGeneration(), ids, map[string]world.AgentIndex{})
-		if batch == nil {
-			ids = nil
-		} else {
-			batch.once.Do(func() { task.resolveBatch(batch) })
-			<-batch.done
-			isInvalid = batch.err != nil || slices.Contains(batch.agents[first:end], -1)
-			if !isInvalid && !slices.Contains(batch.agents[first:end], int32(model.UndecidedStep)) {
-				ids = nil
-			}
-		}
-		worker.updateTable(func(table *calltable.Table) {
-			if isInvalid || ids == nil || worker.draining.Load() {
-				table.DecideNames(task.Task, ids == nil)
-			}
-			isUndecided = table.IsUndecided(task.Task)
-		})
+// startNameCheck runs on the goroutine that has received the coordinator's confirmation.
+func (session *session) startNameCheck(call *calltable.Task, check *calltable.NameCheck) {
+	lookup := &task{
+		Task:    &calltable.Task{Run: call.Run, Shard: call.Shard, Generation: check.Generation},
+		session: session, settings: session.runs[call.Run],
 	}
+	worker := session.worker
+	worker.goroutines.Go(func() {
+		for isCurrent := true; isCurrent; isCurrent = isCurrent && contexts.Sleep(worker.ctx, nameCheckInterval) {
+			isEqual, isDecided := lookup.compareChildren(check.Children)
+			worker.updateTable(func(table *calltable.Table) {
+				if isDecided {
+					table.FinishNameCheck(check, isEqual)
+				}
+				isCurrent = table.IsCheckCurrent(check)
+			})
+		}
+	})
+}
+
+// compareChildren caches the children that exist, since the coordinator has used their births.
+func (task *task) compareChildren(children []world.NamedChild) (isEqual, isDecided bool) {
+	ids, found := make([]string, len(children)), map[string]world.AgentIndex{}
+	for index, child := range children {
+		ids[index] = child.ID
+	}
+	cache := &task.settings.idCache
+	if batch, first, end := cache.findOrEnqueue(task.Generation, ids, found); batch != nil {
+		batch.once.Do(func() { task.resolveBatch(batch) })
+		if <-batch.done; batch.err != nil {
+			return false, true
+		}
+		if slices.Contains(batch.agents[first:end], int32(model.UndecidedStep)) {
+			return false, false
+		}
+		cache.addResults(task.Generation, batch, first, end, found, world.MaxStep)
+	}
+	return !slices.ContainsFunc(children, func(child world.NamedChild) bool {
+		_, exists := found[child.ID]
+		return exists != child.Exists
+	}), true
 }
 
 // appendChildren appends the records that follow that of their parent.

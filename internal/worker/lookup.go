@@ -144,17 +144,29 @@ func (task *task) FindAgents(ids []string) (map[string]world.AgentIndex, error) 
 	if err := task.waitForBatch(batch); err != nil {
 		return nil, err
 	}
+	maxCachedResult := int32(world.MaxAgentCount)
+	if task.settings.GetSpec().HasBirths() {
+		maxCachedResult = 0 // A rollback may remove a birth within this generation.
+	}
+	cache.addResults(task.getIDGeneration(), batch, first, end, found, maxCachedResult)
+	return found, nil
+}
+
+// addResults adds the results for batch.ids[first:end] to found, and caches those from 0 to maxCachedResult.
+func (cache *idCache) addResults(
+	generation uint64, batch *idBatch, first, end int, found map[string]world.AgentIndex, maxCachedResult int32,
+) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	for index := first; index < end; index++ {
-		if agent := world.AgentIndex(batch.agents[index]); agent >= 0 {
-			found[batch.ids[index]] = agent
-			cache.agents.Add(idKey{task.getIDGeneration(), batch.ids[index]}, agent)
-		} else if world.Step(agent) == model.UndecidedStep {
-			found[batch.ids[index]] = agent
+		id, result := batch.ids[index], batch.agents[index]
+		if result >= 0 || world.Step(result) == model.UndecidedStep {
+			found[id] = world.AgentIndex(result)
+		}
+		if 0 <= result && result <= maxCachedResult {
+			cache.agents.Add(idKey{generation, id}, world.AgentIndex(result))
 		}
 	}
-	return found, nil
 }
 
 // waitForBatch returns early if the call is aborted, because its report frees a slot and precedes every barrier.

@@ -174,14 +174,9 @@ func (task *task) runCall() {
 	}
 	worker.updateTable(func(table *calltable.Table) {
 		table.SetResponder(task.Task, responder)
-		if result.UndecidedNames != nil {
-			table.HoldRecord(task.Task)
-		}
+		table.SetNamedChildren(task.Task, result.NamedChildren)
 		table.FinishCall(task.Task, report, encoded)
 	})
-	if result.UndecidedNames != nil {
-		task.decideNames(result.UndecidedNames)
-	}
 }
 
 // callModel makes the attempt. Every error that it returns is a *model.Error.

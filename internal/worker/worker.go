@@ -187,6 +187,8 @@ func (worker *worker) performAction(action calltable.Action) {
 		worker.session.pacedSavers.get(action.Shard).notifyStream()
 	case calltable.ActionSendMessage:
 		worker.messageReady.Notify()
+	case calltable.ActionCheckNames:
+		worker.session.startNameCheck(action.Task, action.Check)
 	}
 }
 

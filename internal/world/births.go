@@ -46,6 +46,12 @@ func ParseChildID(id string) (firstStep Step, ok bool) {
 	return Step(step), true
 }
 
+// NamedChild is a child's id in a response, and what the judgment of that response has assumed about it.
+type NamedChild struct {
+	ID     string
+	Exists bool
+}
+
 // IsBirth reports whether the record is the first of a child.
 func (record *Record) IsBirth() bool { return record.Parent != nil }
 

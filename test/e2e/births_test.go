@@ -395,7 +395,7 @@ func TestNameOfAChildThatIsNeverBornIsInvalid(t *testing.T) {
 	run.runCommand("verify")
 }
 
-// The budget reserves the highest cost so far for the held result, and so admits no call that would decide it.
+// If the budget reserved the highest cost so far for the waiting result, it would admit no call that decides it.
 func TestResultThatWaitsForANameDoesNotBlockABudget(t *testing.T) {
 	t.Parallel()
 	model := startModel(t, func(call *call) {
@@ -420,7 +420,7 @@ func TestResultThatWaitsForANameDoesNotBlockABudget(t *testing.T) {
 		"--set", "model.budget.tokens=100")
 	run.runCommand("wait")
 	run.runCommand("verify")
-	require.LessOrEqual(t, len(model.getCalls()), 11+2, "one rejection, and at most one repeated call")
+	require.Len(t, model.getCalls(), 11+1, "one rejection, and no repeated call")
 }
 
 func TestInboxOfChildrenOverflowsInIDOrder(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/pb"
@@ -30,18 +29,15 @@ var birthBaseKinds = []uint64{
 const (
 	birthEvent, removalEvent = "birth", "removal"
 	reusedIndexEvent         = "birth with a reused index"
-	undecidedEvent           = "result that waited for the verdict on a name"
 	extinctionEvent          = "run without living agents"
 )
-
-const undecidedPollInterval = 100 * time.Millisecond
 
 // birthSettings has the probability that a response spawns children, and that it removes its agent.
 type birthSettings struct {
 	hasBirths            bool
 	spawnRate, deathRate float64
-	// undecidedRate is the share of results that wait until all earlier steps are saved, as if they named a child.
-	undecidedRate float64
+	// unseenNameRate is the share of names that are drawn from the whole run, and not from the request.
+	unseenNameRate float64
 	// minLivingCount stops removals. With 0, runs may end early.
 	minLivingCount int
 }
@@ -51,7 +47,7 @@ func (s *Simulation) drawBirthSettings(seed uint64) uint64 {
 	s.birthSettings = birthSettings{
 		hasBirths: true, spawnRate: drawElement(s, []float64{0.03, 0.1, 0.3}),
 		deathRate: drawElement(s, []float64{0.03, 0.15, 0.4}), minLivingCount: drawElement(s, []int{0, 4, 4, 8}),
-		undecidedRate: drawElement(s, []float64{0, 0.1}),
+		unseenNameRate: drawElement(s, []float64{0, 0.2, 0.8}),
 	}
 	if s.hasRemoteEffects = s.drawBool(0.7); s.hasRemoteEffects {
 		s.drawRemoteSettings()
@@ -149,6 +145,9 @@ func (s *Simulation) drawFamily(t *task, record *world.Record) []byte {
 	}
 	// The remote workload draws indexes. They stand for initial agents, or for the ids that the request shows.
 	drawID := func(agent world.AgentIndex) string {
+		if id := t.drawUnseenName(); id != "" {
+			return id
+		}
 		return drawElement(s, []string{s.getTown(t.Run).ids[agent], drawElement(s, names), drawElement(s, names)})
 	}
 	drawAttributes := func(id string, previous world.Attributes) *world.NamedAttributes {
@@ -181,21 +180,6 @@ func (s *Simulation) drawFamily(t *task, record *world.Record) []byte {
 func (t *task) followsRemoval() bool {
 	records := t.worker.history.getRecords(t.Run, t.oracleStep.Agent)
 	return isRemoved(records) && len(records) <= int(t.Step)
-}
-
-// decideNames polls as a worker does. A draining one gives the result up.
-func (t *task) decideNames() {
-	switch w := t.worker; {
-	case !w.table.IsUndecided(t.handle):
-	case w.history.getLowestClock(w.getTown(t.Run)) >= t.Step-1:
-		w.table.DecideNames(t.handle, true)
-	case w.isDraining:
-		t.isRepeatable = true
-		w.table.DecideNames(t.handle, false)
-	default:
-		w.counts[undecidedEvent]++
-		w.updateLater(undecidedPollInterval, t.decideNames)
-	}
 }
 
 // selectEnvelopes turns the messages of a mailbox into those to the task's agent, as package query does. Without a

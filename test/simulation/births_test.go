@@ -10,8 +10,8 @@ var birthSeedCount = flag.Uint64("birth-seed-count", 40, "the number of seeds wi
 
 func TestSeedsWithBirths(t *testing.T) {
 	runSeeds(t, firstBirthSeed+*firstSeed, *birthSeedCount, faults, slices.Concat(commonEvents, []string{
-		birthEvent, removalEvent, reusedIndexEvent, extinctionEvent, undecidedEvent, string(messageWake),
-		string(arrivalWake),
+		birthEvent, removalEvent, reusedIndexEvent, extinctionEvent, unsavedNameEvent, passedNameEvent,
+		failedNameEvent, string(messageWake), string(arrivalWake),
 		string(selectionWake), deliveryEvent, inboxReadEvent, fastMoveEvent, followedEvent, carriedMessageEvent,
 	}))
 }
@@ -31,7 +31,20 @@ var plantedBirthBugs = []plantedBug{
 		"remote.addCarriedKeys(remote.carriedKeys[agent])", "_ = agent", "(wrong inbox|missed wake)",
 	},
 	{
-		"births: budget that waits for an undecided result", "schedule/dispatch/births.go",
-		"call.isUndecided = true", "", "no progress",
+		"births: budget that waits for an undecided result", "schedule/dispatch/undecided.go",
+		"return call.state == callSucceeded && call.isUndecided", "return false", "no progress",
+	},
+	{
+		"births: dropped message to a child whose feed lags", "schedule/coordinator/births.go",
+		"return !board.MayBeUnborn(envelope.To)", "return true", "(wrong inbox|missed wake|wrong input)",
+	},
+	{
+		"births: names that a recheck does not judge again", "worker/calltable/recheck.go",
+		"recheck.Description, len(call.namedChildren) > 0, nil", "recheck.Description, call.isUndecided, nil",
+		"invalid name",
+	},
+	{
+		"births: name of a birth that the coordinator has not used", "schedule/dispatch/undecided.go",
+		"!isKnown && run.board.MayBeUnborn([]byte(id))", "!isKnown && false", "",
 	},
 }

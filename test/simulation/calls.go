@@ -150,8 +150,10 @@ func (log *callLog) observeRoster(roster *pb.Roster) {
 // observeControls notes which calls the coordinator has a right to repeat.
 func (w *worker) observeControls(controls *pb.CoordinatorMessage) {
 	for _, id := range controls.GetConfirmedCallIds() {
-		w.counts["confirmed prediction"]++
-		w.tasks[id].isRepeatable = false
+		if t := w.tasks[id]; t.Predicted {
+			w.counts["confirmed prediction"]++
+			t.isRepeatable = false
+		}
 	}
 	for _, id := range controls.GetCanceledCallIds() {
 		if t := w.tasks[id]; t == nil {

@@ -112,6 +112,7 @@ func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, saved *a
 	derived := s.deriveHistory(t, saved.Step-1)
 	derived.checkState(saved, "")
 	s.checkServiceVersion(t, &saved.Record)
+	s.checkSavedNames(t, saved)
 	if saved.IsSpan() {
 		s.checkSkew(t, saved.Step)
 	} else {

@@ -39,6 +39,7 @@ type task struct {
 	// expectedRequest is nil if the oracle does not check the request.
 	expectedRequest *world.Request
 	responder       *pb.Responder
+	namedChildren   []world.NamedChild
 	// isRunning holds from BeginCall to FinishCall, and isSent once the model has the request.
 	isRunning, isSent, isReleased bool
 	// isRepeatable holds if the call gives no reason not to call its step again.
@@ -172,10 +173,7 @@ func (t *task) finishCall(outcome pb.Outcome, record []byte) {
 		t.isRunning = false
 		report := &pb.CallReport{CallId: t.handle.CallID, Outcome: outcome, Unbilled: !t.isSent}
 		t.worker.table.SetResponder(t.handle, t.responder)
-		if t.worker.hasBirths && record != nil && t.worker.drawBool(t.worker.undecidedRate) {
-			t.worker.table.HoldRecord(t.handle)
-			t.worker.updateLater(undecidedPollInterval, t.decideNames)
-		}
+		t.worker.table.SetNamedChildren(t.handle, t.namedChildren)
 		t.worker.table.FinishCall(t.handle, report, record)
 	}
 }

@@ -196,6 +196,8 @@ func (w *worker) performActions() {
 			w.runLater(w.drawBatchDelay(), func() { w.saveRecords(action.Shard) })
 		case calltable.ActionSendMessage:
 			w.scheduleMessage()
+		case calltable.ActionCheckNames:
+			w.updateLater(w.drawBatchDelay(), func() { w.checkNames(w.tasks[action.Task.CallID], action.Check) })
 		}
 	}
 }

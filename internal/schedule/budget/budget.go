@@ -94,7 +94,7 @@ func (ledger *Ledger) AdmitsCall(inFlightCount int) bool {
 // findBlockingBudget returns the first budget that admits no call, or budgetAvailable.
 func (ledger *Ledger) findBlockingBudget(inFlightCount int) (pb.Spending, budgetState) {
 	for _, name := range ledger.names {
-		spending := ledger.entry.ComputeSpending(name, ledger.progress)
+		spending := ledger.computeSpending(name)
 		if state := ledger.getBudgetState(spending, int64(inFlightCount)); state != budgetAvailable {
 			return spending, state
 		}
@@ -257,7 +257,7 @@ func (ledger *Ledger) resetUnreportedCount(spending pb.Spending) {
 func (ledger *Ledger) EstimateAffordableSteps(stepCount float64) float64 {
 	affordableCount := math.Inf(1)
 	for _, name := range ledger.names {
-		if spending := ledger.entry.ComputeSpending(name, ledger.progress); spending.EstimateTotal() > 0 {
+		if spending := ledger.computeSpending(name); spending.EstimateTotal() > 0 {
 			affordableCount = min(affordableCount, stepCount*spending.Limit/spending.EstimateTotal())
 		}
 	}
@@ -269,7 +269,7 @@ func (ledger *Ledger) CoversCalls(callCount float64) bool {
 	// usageMargin covers the error in projecting a usage total to the end of the run.
 	const usageMargin = 1.1
 	for _, name := range ledger.names {
-		spending := ledger.entry.ComputeSpending(name, ledger.progress)
+		spending := ledger.computeSpending(name)
 		total := spending.EstimateTotal() + spending.GetMeanCost()*callCount
 		if name != pb.CallsUsage {
 			total *= usageMargin

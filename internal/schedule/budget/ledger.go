@@ -52,6 +52,7 @@ type Ledger struct {
 	hasChanges bool
 	// pendingUsage has, for unsaved steps, the results of the abandoned calls that may yet become their record.
 	pendingUsage map[world.AgentStep][]Result
+	waiting      waitingResults
 	// recordLatencies has the saved steps whose record came from an abandoned call that has not been reported.
 	recordLatencies map[world.AgentStep]time.Duration
 	// surcharges has each running call's part of pb.ReportedCosts.Surcharge.

@@ -95,8 +95,8 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 		core.dispatcher.PreloadReports(sender.workerID, message.GetReports(), index)
 		core.dispatcher.FinishCall(core.now, sender.workerID, core.checkResponder(sender.workerID, report))
 	}
-	for _, id := range message.GetUndecidedCallIds() {
-		core.dispatcher.MarkUndecided(sender.workerID, dispatch.CallID(id))
+	for _, result := range message.GetUndecidedResults() {
+		core.dispatcher.MarkUndecided(sender.workerID, dispatch.CallID(result.GetCallId()), result.GetChildIds())
 	}
 	for _, held := range message.GetHeldResults() {
 		core.handleHeldResult(sender.workerID, held)

@@ -32,6 +32,7 @@ func (run *Run) AddChild(first world.AgentStep, id string, state world.State) bo
 		return false
 	}
 	run.resetAgent(first.Agent)
+	run.undecided.isOutdated = run.undecided.isOutdated || run.undecided.childIDs[id]
 	run.agentCount++
 	run.savedStepCount += int64(first.Step - run.firstStep)
 	return true
@@ -62,36 +63,3 @@ func (run *Run) getPredictor() *predictor {
 
 // countAgents returns the number of living agents, or 0 before the load.
 func (run *Run) countAgents() int { return min(int(run.agentCount), len(run.agents)) }
-
-// MarkUndecided reports that the call's result names a child that an unsaved step may spawn, and waits for that step.
-func (dispatcher *Dispatcher) MarkUndecided(id WorkerID, callID CallID) {
-	if call := dispatcher.findCall(id, callID); call != nil && call.run != nil {
-		dispatcher.countCall(call, -1)
-		call.isUndecided = true
-		dispatcher.countCall(call, 1)
-		call.run.activate()
-	}
-}
-
-// countEndingCalls returns the calls in flight that end even if no other call starts.
-func (run *Run) countEndingCalls() int { return run.countCallsInFlight() - run.callCounts.undecided }
-
-// abandonBlockingResults ends a deadlock: a budget that is not spent reserves so much for the undecided results that
-// it admits no call that would decide them. Their cost then becomes known. It waits for delayed retries,
-// since one may be that call.
-func (run *Run) abandonBlockingResults() {
-	count := run.callCounts.undecided
-	if count == 0 || run.countEndingCalls() > 0 || !run.isRunning() ||
-		run.ready.Len() == 0 || len(run.retries.delayedAgents) > 0 || run.ledger.AdmitsCall(count) {
-		return
-	}
-	for agent := range world.AgentIndex(len(run.agents)) {
-		for call := range run.listCalls(agent) {
-			if call.isUndecided && call.state == callSucceeded && call.kind == kindOrdinary {
-				run.dispatcher.pending.Cancels = append(run.dispatcher.pending.Cancels, call.getAssignment())
-				run.cancelCall(call)
-				run.enqueueStep(agent)
-			}
-		}
-	}
-}

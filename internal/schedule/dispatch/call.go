@@ -90,7 +90,7 @@ type call struct {
 	// adoptionCount sessions have announced the call's result while its step was released, the first at adoptionTime.
 	adoptionCount int32
 	adoptionTime  time.Duration
-	// isUndecided is set by MarkUndecided.
+	// isUndecided is set from MarkUndecided until the confirmation.
 	isUndecided bool
 	// wasUnsavedAtScan is set by recheckUnsavedResults.
 	wasUnsavedAtScan bool
@@ -213,11 +213,10 @@ func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 	case call.state.occupiesSlot():
 		counts.running += delta
 		counts.canceled += delta
+	case call.awaitsOtherCalls():
+		call.run.ledger.CountWaitingResult(call.result, delta)
 	case call.state == callDisconnected, call.state == callSucceeded && call.kind == kindOrdinary:
 		counts.saving += delta
-		if call.isUndecided && call.state == callSucceeded {
-			counts.undecided += delta
-		}
 	}
 }
 
@@ -238,7 +237,8 @@ func (run *Run) cancelCall(call *call) {
 // abortCall detaches a call, and tells the worker unless it is already saving the
 // result. A running call keeps its slot in unreportedState until its report arrives.
 func (dispatcher *Dispatcher) abortCall(call *call, unreportedState callState) {
-	if call.state == callRunning || call.state == callSucceeded && call.kind != kindOrdinary {
+	if call.state == callRunning || call.state == callSucceeded && call.kind != kindOrdinary ||
+		call.awaitsOtherCalls() {
 		dispatcher.pending.Cancels = append(dispatcher.pending.Cancels, call.getAssignment())
 	}
 	if call.state == callRunning {

@@ -33,7 +33,7 @@ type CallID uint64
 // Decisions lists what the caller must do.
 type Decisions struct {
 	Starts []Start
-	// Confirms are predicted calls whose input proved true.
+	// Confirms are those of pb.CoordinatorMessage.
 	Confirms []Assignment
 	Cancels  []Assignment
 	Pauses   []Pause
@@ -174,6 +174,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	for _, run := range dispatcher.activeRuns {
 		run.retries.fireTimers(now)
 		run.collectReadySteps()
+		run.confirmDecidedResults()
 		run.requestIdleSave(now)
 	}
 	dispatcher.recheckUnsavedResults(now)

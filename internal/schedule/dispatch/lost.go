@@ -65,7 +65,7 @@ func (dispatcher *Dispatcher) AbandonResults(now time.Duration, id WorkerID) {
 		return
 	}
 	for _, call := range broken.listCalls() {
-		if call.state == callSucceeded && call.kind == kindOrdinary {
+		if call.state == callSucceeded && call.kind == kindOrdinary && !call.isUndecided {
 			dispatcher.statistics.LostCallCount++
 			call.run.reportLostCall(call)
 		}
@@ -115,15 +115,13 @@ func (dispatcher *Dispatcher) recheckUnsavedResults(now time.Duration) {
 			if call.wasUnsavedAtScan {
 				overdueCalls = append(overdueCalls, call)
 			}
-			call.wasUnsavedAtScan = call.state == callSucceeded && call.kind == kindOrdinary
+			call.wasUnsavedAtScan = call.state == callSucceeded && call.kind == kindOrdinary && !call.isUndecided
 		}
 	}
 	slices.SortFunc(overdueCalls, compareCallIDs)
 	for _, call := range overdueCalls {
-		if !call.isUndecided {
-			const cause = "it has the result, which the shard has not saved"
-			call.run.recordFailure(now, call, call.worker.formatError(cause))
-		}
+		const cause = "it has the result, which the shard has not saved"
+		call.run.recordFailure(now, call, call.worker.formatError(cause))
 	}
 	dispatcher.recheckQueue = append(dispatcher.recheckQueue, overdueCalls...)
 }

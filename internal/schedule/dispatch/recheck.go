@@ -88,11 +88,11 @@ func (dispatcher *Dispatcher) startRechecks() {
 	}
 }
 
-// isBlockedResult reports whether the call is an announced result whose step is not released although the scoreboard
-// is current. That follows a rollback, and the release may need calls that no worker is left to make.
+// isBlockedResult reports whether the call's result may need calls that no worker is left to make. That includes an
+// announced result whose step is not released although the scoreboard is current, as after a rollback.
 func (call *call) isBlockedResult() bool {
 	run := call.run
-	return call.kind == kindAnnounced && call.state == callSucceeded &&
+	return call.awaitsOtherCalls() || call.kind == kindAnnounced && call.state == callSucceeded &&
 		run.started && run.isSettled() && !run.isWithheld(call.Agent) && !run.isReleased(call.AgentStep)
 }
 

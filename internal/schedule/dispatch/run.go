@@ -72,6 +72,7 @@ type Run struct {
 	speculation speculation
 	reuse       reuseQueue
 	idleSaves   idleSaves
+	undecided   undecidedResults
 
 	// These serve the run's status and metrics.
 	statistics      RunStatistics
@@ -85,8 +86,6 @@ type callCounts struct {
 	running, canceled, speculative int
 	// saving counts the other calls that end without a further call, by a save or a timeout.
 	saving int
-	// undecided is the part of saving that may need a further call after all.
-	undecided int
 	// attached counts the calls whose state isAttached.
 	attached int
 }

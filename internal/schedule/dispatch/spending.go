@@ -84,16 +84,15 @@ func (run *Run) recordAbandonedResult(call *call) {
 func (run *Run) IsBudgetPauseDue() bool {
 	// Without a call waiting, the remaining steps may all be idle.
 	return len(run.model.GetBudget()) > 0 && run.isRunning() && run.getRemainingStepCount() > 0 &&
-		run.ready.Len()+len(run.retries.delayedAgents) > 0 && run.ledger.IsPauseDue(run.countEndingCalls())
+		run.ready.Len()+len(run.retries.delayedAgents) > 0 && run.ledger.IsPauseDue(run.countCallsInFlight())
 }
 
 // enforceBudgets pauses an unfinished run that a budget blocks permanently.
 func (run *Run) enforceBudgets() {
 	if !run.IsBudgetPauseDue() {
-		run.abandonBlockingResults()
 		return
 	}
-	decided := run.ledger.DecidePause(run.countEndingCalls(), run.isSettled())
+	decided := run.ledger.DecidePause(run.countCallsInFlight(), run.isSettled())
 	if decided == nil {
 		return
 	}

@@ -28,7 +28,7 @@ func (run *Run) Unload(spec *pb.RunSpec) {
 	dispatcher.burst = startBurst{}
 
 	run.board, run.agents, run.started, run.savedStepCount = nil, nil, false, 0
-	run.agentCount, run.retries = spec.GetAgentCount(), newRetryTable()
+	run.agentCount, run.retries, run.undecided = spec.GetAgentCount(), newRetryTable(), undecidedResults{}
 	run.bypass, run.reuse, run.idleSaves, run.failures = windowBypass{}, reuseQueue{}, idleSaves{}, failureLog{}
 	run.createQueues()
 	run.ready.SetDispatchOrder(run.model.GetDispatchOrder())
@@ -47,7 +47,7 @@ func (run *Run) Unload(spec *pb.RunSpec) {
 	for _, call := range slices.Backward(attached) {
 		run.acceptAnnouncedAgent(call.Agent)
 		dispatcher.countCall(call, -1)
-		call.kind = kindAnnounced
+		call.kind, call.isUndecided = kindAnnounced, false
 		dispatcher.countCall(call, 1)
 		run.attachCall(call)
 	}

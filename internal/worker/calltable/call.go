@@ -1,6 +1,9 @@
 package calltable
 
-import "outstep/internal/pb"
+import (
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
 
 // Below this latency a call is cheap to repeat, so its record may wait for a batched report. A SaveRequest then
 // carries several records (journal/worker-overhead.md). Until that report the coordinator counts the call as
@@ -42,8 +45,10 @@ type call struct {
 	withheldBytes int
 	// isRecordHeld is set if the ActionSave for record follows TakeMessage instead of FinishCall.
 	isRecordHeld bool
-	// hasUndecidedName is set from HoldRecord until DecideNames.
-	hasUndecidedName bool
+	// isUndecided is set if namedChildren is not empty, until nameCheck has passed in the call's generation.
+	isUndecided   bool
+	namedChildren []world.NamedChild
+	nameCheck     *NameCheck
 }
 
 func (call *call) isRunning() bool {

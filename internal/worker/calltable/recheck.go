@@ -33,7 +33,7 @@ func (table *Table) FinishRecheck(recheck *Task, requestDigest uint64) {
 	}
 	table.endRecheck(call)
 	call.validity, call.generation, call.shard = validityConfirmed, recheck.Generation, table.getShard(recheck.Shard)
-	call.description = recheck.Description
+	call.description, call.isUndecided, call.nameCheck = recheck.Description, len(call.namedChildren) > 0, nil
 	table.saveIfConfirmed(call)
 }
 

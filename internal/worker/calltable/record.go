@@ -47,7 +47,7 @@ func (record *Record) isCurrent() bool {
 }
 
 func (call *call) isSaving() bool {
-	return call.validity == validityConfirmed && call.record != nil && !call.hasUndecidedName
+	return call.validity == validityConfirmed && call.record != nil && !call.isUndecided
 }
 
 func (table *Table) getShard(id int) *shard {

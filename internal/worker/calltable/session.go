@@ -30,6 +30,8 @@ func (table *Table) ApplyControls(message *pb.CoordinatorMessage) {
 		if call := table.calls[id]; call != nil && call.validity == validityPredicted {
 			call.validity = validityConfirmed
 			table.saveIfConfirmed(call)
+		} else if call != nil && call.validity == validityConfirmed {
+			table.startNameCheck(call)
 		}
 	}
 	for _, id := range message.GetCanceledCallIds() {
@@ -126,7 +128,7 @@ func (table *Table) TakeMessage() *pb.WorkerMessage {
 	table.finished, table.discardedIDs = table.finished[:0], nil
 	message.ReturnedRecheckIds, table.returnedRecheckIDs = table.returnedRecheckIDs, nil
 	message.HeldResults, table.heldResults = table.heldResults, nil
-	message.UndecidedCallIds, table.undecidedIDs = table.undecidedIDs, nil
+	message.UndecidedResults, table.undecidedResults = table.undecidedResults, nil
 	if table.barrierCallCount == 0 {
 		message.Barrier, table.barrier = table.barrier, 0
 	}
@@ -169,6 +171,6 @@ func (table *Table) EndSession() {
 	}
 	table.finished = slices.DeleteFunc(table.finished, func(call *call) bool { return call.phase == phaseReported })
 	table.discardedIDs, table.returnedRecheckIDs, table.barrier, table.barrierCallCount = nil, nil, 0, 0
-	table.heldResults, table.undecidedIDs = nil, nil
+	table.heldResults, table.undecidedResults = nil, nil
 	clear(table.shards)
 }

@@ -114,6 +114,8 @@ const (
 	ActionSavePaced
 	// ActionSendMessage means that TakeMessage has something new.
 	ActionSendMessage
+	// ActionCheckNames looks up the children of Check, and then calls FinishNameCheck. Task has no Payload.
+	ActionCheckNames
 )
 
 // Action is one instruction to the driver.
@@ -121,6 +123,7 @@ type Action struct {
 	Kind  ActionKind
 	Task  *Task
 	Shard int
+	Check *NameCheck
 }
 
 // Table is the state of a worker that outlives sessions. It is not safe for concurrent
@@ -147,7 +150,7 @@ type Table struct {
 	// finished holds the calls in phaseFinished.
 	finished                         []*call
 	discardedIDs, returnedRecheckIDs []uint64
-	undecidedIDs                     []uint64
+	undecidedResults                 []*pb.UndecidedResult
 	heldResults                      []*pb.HeldResult
 	// barrier is the newest barrier not yet echoed, or 0. barrierCallCount calls block it.
 	barrier          uint64

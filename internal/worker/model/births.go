@@ -84,21 +84,28 @@ func (result *Result) visitNames(previous *world.NamedAttributes, visit func(id,
 	return err
 }
 
-// resolveNames is resolveIDs for a run with births. It sets Result.UndecidedNames.
+// resolveNames is resolveIDs for a run with births. It sets Result.NamedChildren.
 func (caller *Caller) resolveNames(attempt *Attempt, result *Result) error {
 	sender, step := &attempt.Request.Agent, attempt.Request.Step
-	isOwn := func(id string) bool {
+	isKnown := func(id string) bool {
+		if sender.Attributes != nil {
+			if _, isFollowed := slices.BinarySearch(sender.Attributes.Follows, id); isFollowed {
+				return true
+			}
+		}
 		return id == sender.ID || slices.ContainsFunc(result.Spawn, func(child world.Agent) bool {
 			return child.ID == id
 		})
 	}
 	var ids []string
 	_ = result.visitNames(sender.Attributes, func(id, _ string) error {
-		if !isOwn(id) {
+		if !isKnown(id) {
 			ids = append(ids, id)
 		}
 		return nil
 	})
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
 	for index := 0; caller.hasInitialChildIDs && index < len(result.Spawn); index++ {
 		ids = append(ids, result.Spawn[index].ID)
 	}
@@ -115,7 +122,14 @@ func (caller *Caller) resolveNames(attempt *Attempt, result *Result) error {
 	isValid := func(id string) bool {
 		firstStep, isFound := firstSteps[id]
 		idStep, _ := world.ParseChildID(id)
-		return attempt.LifeFinder == nil || isOwn(id) || isFound && (firstStep == 0 || idStep < step)
+		return attempt.LifeFinder == nil || isKnown(id) || isFound && (firstStep == 0 || idStep < step)
+	}
+	for _, id := range ids {
+		firstStep, isFound := firstSteps[id]
+		if idStep, isChild := world.ParseChildID(id); isChild && idStep < step && attempt.LifeFinder != nil &&
+			(!isFound || firstStep != 0) {
+			result.NamedChildren = append(result.NamedChildren, world.NamedChild{ID: id, Exists: isFound})
+		}
 	}
 	for index, child := range result.Spawn {
 		if firstStep, isFound := firstSteps[child.ID]; isFound && firstStep == 0 {
@@ -133,9 +147,6 @@ func (caller *Caller) resolveNames(attempt *Attempt, result *Result) error {
 		if !isValid(id) {
 			return fmt.Errorf("%s %q, which is neither an agent of an earlier step nor a child of this response", key,
 				id)
-		}
-		if !isOwn(id) && firstSteps[id] == UndecidedStep {
-			result.UndecidedNames = append(result.UndecidedNames, id)
 		}
 		return nil
 	})

@@ -60,17 +60,17 @@ func (steps firstSteps) FindFirstSteps([]string) (map[string]world.Step, error) 
 func TestResolveNames_DoesNotDependOnWhichBirthsAreSaved(t *testing.T) {
 	earlier, concurrent := world.DeriveChildID("bo", 6, 0), world.DeriveChildID("bo", 7, 0)
 	for _, test := range []struct {
-		name                 string
-		known                firstSteps
-		isValid, isUndecided bool
+		name                  string
+		known                 firstSteps
+		isValid, isNamedChild bool
 	}{
 		{"bo", firstSteps{"bo": 0}, true, false},
 		{"cy", nil, false, false},
 		{world.DeriveChildID("ada", 7, 0), nil, true, false},
 		{world.DeriveChildID("ada", 7, 1), nil, false, false},
-		{earlier, firstSteps{earlier: 6}, true, false},
+		{earlier, firstSteps{earlier: 6}, true, true},
 		{earlier, firstSteps{earlier: UndecidedStep}, true, true},
-		{earlier, nil, false, false},
+		{earlier, nil, false, true},
 		{concurrent, firstSteps{concurrent: 7}, false, false},
 		{concurrent, firstSteps{concurrent: UndecidedStep}, false, false},
 	} {
@@ -79,7 +79,12 @@ func TestResolveNames_DoesNotDependOnWhichBirthsAreSaved(t *testing.T) {
 		result, err := ParseResponse(body, birthRules, attempt.Request)
 		require.NoError(t, err)
 		err = new(Caller).resolveNames(attempt, &result)
-		require.Equal(t, []bool{test.isValid, test.isUndecided}, []bool{err == nil, result.UndecidedNames != nil}, test)
+		require.Equal(t, test.isValid, err == nil, test)
+		var expected []world.NamedChild
+		if test.isNamedChild {
+			expected = []world.NamedChild{{ID: test.name, Exists: test.isValid}}
+		}
+		require.Equal(t, expected, result.NamedChildren, test)
 	}
 }
 

@@ -82,8 +82,8 @@ type Result struct {
 	EncodedSend       world.SentMessages
 	Spawn             []world.Agent
 	IsRemoved         bool
-	// UndecidedNames has the ids that make the response invalid unless a birth that is not saved yet has them.
-	UndecidedNames []string
+	// NamedChildren has the children of earlier steps on whose existence the result depends.
+	NamedChildren []world.NamedChild
 	// PrivateOutline describes Private, or is zero.
 	PrivateOutline outline.Outline
 	// With kind openai, RequestedModel is the rendered model.openai.model, and ServedModel is the name in the
