@@ -546,7 +546,6 @@ func TestUnsupportedCommandsRefuseARunWithBirths(t *testing.T) {
 	from := fmt.Sprintf("run: %s, step: 2", run.id)
 	for _, arguments := range [][]string{
 		{"plan", town.path, "--run-id", run.id},
-		{"submit", town.writeFork(t, from+", reuse: true"), "--run-id", run.id + "-a"},
 		{"submit", editScenario(t, town.writeFork(t, from), "max_agents: 100000", ""), "--run-id", run.id + "-a"},
 	} {
 		run.cluster.startCommand(t, arguments...).requireExit(2, "max_agents")

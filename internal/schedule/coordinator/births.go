@@ -190,11 +190,19 @@ func (load *load) getID(agent world.AgentIndex) string {
 
 // copyIDs gives the task the ids of its input, since the table changes while the task is encoded.
 func (table *valueTable) copyIDs(task *Task) {
-	task.IDs, task.InputIDs = nil, make([]string, 0, len(task.Neighbors)+1)
-	for _, neighbor := range task.Neighbors {
-		task.InputIDs = append(task.InputIDs, table.ids[neighbor.Agent])
+	task.IDs, task.InputIDs = nil, table.listInputIDs(task.Agent, task.Neighbors)
+}
+
+// listInputIDs returns those of neighbors and then that of agent, or nil in a run without births.
+func (table *valueTable) listInputIDs(agent world.AgentIndex, neighbors []world.Neighbor) []string {
+	if !table.hasBirths() {
+		return nil
 	}
-	task.InputIDs = append(task.InputIDs, table.ids[task.Agent])
+	ids := make([]string, 0, len(neighbors)+1)
+	for _, neighbor := range neighbors {
+		ids = append(ids, table.ids[neighbor.Agent])
+	}
+	return append(ids, table.ids[agent])
 }
 
 // reuseStepState is what a load has told one shard about vacant indexes.

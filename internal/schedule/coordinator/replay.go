@@ -42,10 +42,7 @@ func (run *activeRun) keepReusedInput(lookup *Lookup, latency time.Duration) {
 		task := Task{
 			Start: dispatch.Start{AgentStep: lookup.AgentStep, KeptInput: kept}, IDs: run.load.ids,
 			State: lookup.State, Private: lookup.Private, Neighbors: slices.Clone(lookup.Neighbors),
-			Remote: lookup.Remote,
-		}
-		if run.load.values.hasBirths() {
-			run.load.values.copyIDs(&task)
+			Remote: lookup.Remote, InputIDs: lookup.IDs,
 		}
 		task.keepInput()
 	}

@@ -32,6 +32,8 @@ type Lookup struct {
 	Neighbors []world.Neighbor
 	// Remote may be nil.
 	Remote *world.RemoteInput
+	// IDs is Task.InputIDs.
+	IDs []string
 }
 
 // LookupBatch is the immutable argument of a LookUp operation. A load has at most one at a time.
@@ -39,7 +41,7 @@ type LookupBatch struct {
 	Fork, Origin *pb.Run
 	// IsOriginPaused is set if the origin is paused, and a load has found its saved steps to be a consistent cut.
 	IsOriginPaused bool
-	// IDs is indexed by the fork's agents.
+	// IDs is indexed by the fork's initial agents.
 	IDs []string
 	// LowestClock is below the step of every lookup, also in later batches.
 	LowestClock world.Step
@@ -62,7 +64,7 @@ type LookupResult struct {
 // Answer is the outcome of one lookup. The zero value means that the lookup must be repeated.
 type Answer struct {
 	IsFinal bool
-	// Record is the fork's encoded record, or nil if the step needs a call.
+	// Record is the fork's encoded record, followed by those of its children, or nil if the step needs a call.
 	Record []byte
 	// Latency is that of the origin's record.
 	Latency time.Duration
@@ -162,6 +164,7 @@ func (run *activeRun) takeLookups() (lookups []Lookup) {
 		lookups = append(lookups, Lookup{
 			step, run.schedule.GetState(step.Agent), run.load.values.agents[step.Agent].private, neighbors,
 			run.load.values.remote.buildInput(step, new([]world.RemoteInput), 1),
+			run.load.values.listInputIDs(step.Agent, neighbors),
 		})
 		neighborCount += len(neighbors)
 		return len(lookups) < maxLookupsPerBatch && neighborCount < maxNeighborsPerBatch

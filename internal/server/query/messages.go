@@ -97,6 +97,13 @@ func (cluster *Cluster) ReadMessages(
 	return cluster.readMessagesAfter(ctx, run, nil, "", lastStep, cursors...)
 }
 
+// ReadMessagesTo is ReadMessages for one recipient of a run with births.
+func (cluster *Cluster) ReadMessagesTo(
+	ctx context.Context, run *pb.Run, recipientID string, lastStep world.Step, cursor world.MessageKey,
+) (*pb.MessageList, error) {
+	return cluster.readMessagesAfter(ctx, run, nil, recipientID, lastStep, pb.NewMailboxKey(0, cursor))
+}
+
 // readMessagesAfter is ReadMessages, but also fails unless the messages and earlier belong to one history.
 func (cluster *Cluster) readMessagesAfter(
 	ctx context.Context, run *pb.Run, earlier []servedData, recipientID string, lastStep world.Step,

@@ -18,6 +18,7 @@ type frame struct {
 	calls  map[world.AgentIndex]*call
 	// attributes is indexed like states, or nil if no state has any.
 	attributes []world.Attributes
+	population
 	// absentStates is empty unless the origin is canceled.
 	absentStates []absentState
 	params       string
@@ -41,11 +42,15 @@ type entry struct {
 // rank orders the agents around a center as max_neighbors selects them: by distance, then id.
 type rank struct {
 	squaredDistance int64
-	agent           world.AgentIndex
+	idOrder, agent  world.AgentIndex
+}
+
+func (a rank) compare(b rank) int {
+	return cmp.Or(cmp.Compare(a.squaredDistance, b.squaredDistance), cmp.Compare(a.idOrder, b.idOrder))
 }
 
 func (a rank) exceeds(b rank) bool {
-	return a.squaredDistance > b.squaredDistance || a.squaredDistance == b.squaredDistance && a.agent > b.agent
+	return a.squaredDistance > b.squaredDistance || a.squaredDistance == b.squaredDistance && a.idOrder > b.idOrder
 }
 
 func newFrame(rules world.Rules, agentCount int) *frame {
@@ -68,14 +73,15 @@ func (frame *frame) getRow(y int64) int64 { return max(0, y) / max(1, frame.rule
 
 func (frame *frame) getRank(center, other world.AgentIndex) rank {
 	states := frame.states
-	return rank{frame.rules.Metric.GetSquaredDistance(states[center].position, states[other].position), other}
+	squaredDistance := frame.rules.Metric.GetSquaredDistance(states[center].position, states[other].position)
+	return rank{squaredDistance, frame.getIDOrder(other), other}
 }
 
 // hasNeighborSet reports whether count distinct agents other than center, of which farthest has the highest rank, are
 // exactly its neighbors. The neighbors are all agents up to some rank, so it suffices to count those.
 func (frame *frame) hasNeighborSet(center world.AgentIndex, count int, farthest rank) bool {
 	rules := &frame.rules
-	bound := rank{rules.Radius * rules.Radius, math.MaxInt32}
+	bound := rank{squaredDistance: rules.Radius * rules.Radius, idOrder: math.MaxInt32}
 	if farthest.exceeds(bound) || rules.MaxNeighbors > 0 && count > rules.MaxNeighbors {
 		return false
 	} else if rules.MaxNeighbors > 0 && count == rules.MaxNeighbors {

@@ -7,15 +7,17 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/server/query"
 	"outstep/internal/world"
 )
 
 // valuePair is one agent's value in the fork and in the origin.
 type valuePair struct {
-	agent     world.AgentIndex
-	isPrivate bool
-	fork      *world.Value
-	origin    *version
+	agent, originAgent world.AgentIndex
+	id                 string
+	isPrivate          bool
+	fork               *world.Value
+	origin             *version
 }
 
 // findCall returns a nil call unless the window has one for the lookup's agent and step.
@@ -25,7 +27,7 @@ func (matcher *matcher) findCall(lookup *coordinator.Lookup) (*frame, *call) {
 		return nil, nil
 	}
 	frame := window.frames[lookup.Step]
-	return frame, frame.calls[window.originAgents[lookup.Agent]]
+	return frame, frame.calls[window.findOriginAgent(frame, lookup, len(lookup.Neighbors))]
 }
 
 // findRecord returns the fork's encoded record if the origin answered an equal request.
@@ -34,7 +36,7 @@ func (matcher *matcher) findRecord(
 ) (miss coordinator.Answer, _ error) {
 	window := matcher.window
 	frame, found := matcher.findCall(lookup)
-	if !match.isEqual || !window.hasEqualAttributes(frame, lookup) {
+	if !match.isEqual || !window.hasEqualAttributes(frame.getAttributes(found.agent), lookup) {
 		return miss, nil
 	}
 	unknownPairs, mayBeEqual := window.compareInputs(frame, found, lookup)
@@ -46,7 +48,7 @@ func (matcher *matcher) findRecord(
 			return miss, err
 		}
 	}
-	return matcher.copyRecord(ctx, found, lookup, match.inboxBacklog)
+	return matcher.copyRecord(ctx, frame, found, lookup, match.inboxBacklog)
 }
 
 // compareInputs compares all that is in memory. The inputs are equal if mayBeEqual, and each of unknownPairs is.
@@ -60,27 +62,28 @@ func (window *window) compareInputs(
 		}
 		return isEqual || !isKnown
 	}
-	acceptState := func(agent world.AgentIndex, state world.State) bool {
-		originAgent := window.originAgents[agent]
+	acceptState := func(agent, originAgent world.AgentIndex, state world.State) bool {
 		if originAgent == noAgent {
 			return false
 		}
 		saved := frame.states[originAgent]
 		return saved.public != nil && saved.position == state.Position &&
-			acceptPair(valuePair{agent, false, state.Public, saved.public})
+			acceptPair(valuePair{agent, originAgent, window.getID(frame, originAgent), false, state.Public, saved.public})
 	}
-	if !acceptState(lookup.Agent, lookup.State) ||
-		!acceptPair(valuePair{lookup.Agent, true, &lookup.Private, found.inputPrivate}) {
+	id := window.getID(frame, found.agent)
+	if !acceptState(lookup.Agent, found.agent, lookup.State) ||
+		!acceptPair(valuePair{lookup.Agent, found.agent, id, true, &lookup.Private, found.inputPrivate}) {
 		return nil, false
 	}
-	center, ranks := window.originAgents[lookup.Agent], make([]rank, 0, len(lookup.Neighbors))
-	for _, neighbor := range lookup.Neighbors {
-		if !acceptState(neighbor.Agent, neighbor.State) {
+	ranks := make([]rank, 0, len(lookup.Neighbors))
+	for index, neighbor := range lookup.Neighbors {
+		originAgent := window.findOriginAgent(frame, lookup, index)
+		if !acceptState(neighbor.Agent, originAgent, neighbor.State) {
 			return nil, false
 		}
-		ranks = append(ranks, frame.getRank(center, window.originAgents[neighbor.Agent]))
+		ranks = append(ranks, frame.getRank(found.agent, originAgent))
 	}
-	return unknownPairs, frame.hasNeighbors(center, ranks)
+	return unknownPairs, frame.hasNeighbors(found.agent, ranks)
 }
 
 func (matcher *matcher) compareStoredValues(ctx context.Context, pair valuePair) (bool, error) {
@@ -88,7 +91,7 @@ func (matcher *matcher) compareStoredValues(ctx context.Context, pair valuePair)
 		return isEqual, nil
 	}
 	readValue := func(run *pb.Run, agent world.AgentIndex, step world.Step) ([]byte, error) {
-		switch record, err := matcher.readRecord(ctx, run, agent, step); {
+		switch record, err := matcher.readRecord(ctx, run, agent, pair.id, step); {
 		case err != nil:
 			return nil, err
 		case pair.isPrivate:
@@ -98,7 +101,7 @@ func (matcher *matcher) compareStoredValues(ctx context.Context, pair valuePair)
 		}
 	}
 	forkValue, forkErr := readValue(matcher.batch.Fork, pair.agent, pair.fork.Step)
-	originValue, originErr := readValue(matcher.batch.Origin, matcher.window.originAgents[pair.agent], pair.origin.Step)
+	originValue, originErr := readValue(matcher.batch.Origin, pair.originAgent, pair.origin.Step)
 	if err := cmp.Or(forkErr, originErr); err != nil {
 		return false, err
 	}
@@ -108,10 +111,20 @@ func (matcher *matcher) compareStoredValues(ctx context.Context, pair valuePair)
 }
 
 func (matcher *matcher) readRecord(
-	ctx context.Context, run *pb.Run, agent world.AgentIndex, step world.Step,
+	ctx context.Context, run *pb.Run, agent world.AgentIndex, id string, step world.Step,
 ) (*world.Record, error) {
+	life, initialIDs := query.Life{ID: id, Agent: agent, FirstStep: -1}, matcher.window.originIDs
+	if run == matcher.batch.Fork {
+		initialIDs = matcher.window.forkIDs
+	}
+	if run.GetSpec().HasBirths() {
+		life.FirstStep, _ = world.ParseChildID(id)
+		if _, isInitial := initialIDs.FindIndex(id); isInitial {
+			life.FirstStep = world.Step(run.GetSpec().GetFirstStep())
+		}
+	}
 	matcher.hasRead.Store(true)
-	return matcher.reader.GetRecord(ctx, run, world.AgentStep{Agent: agent, Step: step}, 0)
+	return matcher.reader.GetRecordOfLife(ctx, run, life, step, 0)
 }
 
 // copyRecord returns no record if the step was skipped, or its response is invalid in the fork.
@@ -119,17 +132,17 @@ func (matcher *matcher) readRecord(
 // The previous values are equal in both runs. So a value changes in the fork exactly if it did in the origin, a delta
 // applies to either, and a new value is equal without a comparison.
 func (matcher *matcher) copyRecord(
-	ctx context.Context, found *call, lookup *coordinator.Lookup, inboxBacklog world.MessageKey,
+	ctx context.Context, frame *frame, found *call, lookup *coordinator.Lookup, inboxBacklog world.MessageKey,
 ) (answer coordinator.Answer, err error) {
-	record, origin := new(world.Record), matcher.batch.Origin
-	if found.encoded != nil {
-		_, err = world.DecodeRecord(found.encoded, record)
-	} else {
-		record, err = matcher.readRecord(ctx, origin, matcher.window.originAgents[lookup.Agent], lookup.Step)
-	}
+	origin := matcher.batch.Origin
+	record, err := matcher.loadRecord(ctx, found.storedRecord, matcher.window.getID(frame, found.agent), lookup.Step)
 	if err != nil || record.IsSkipped() ||
 		!hasLegalMoves(matcher.batch.Fork.GetSpec().GetRules(), lookup.State.Position, record) ||
-		!matcher.window.convertSections(record, lookup.Agent, origin.GetSpec(), matcher.batch.Fork.GetSpec()) {
+		!matcher.window.convertSections(record, lookup, origin.GetSpec(), matcher.batch.Fork.GetSpec()) {
+		return answer, err
+	}
+	children, isValid, err := matcher.copyChildren(ctx, frame, record, lookup)
+	if !isValid {
 		return answer, err
 	}
 	answer.Latency = record.Latency
@@ -147,7 +160,19 @@ func (matcher *matcher) copyRecord(
 	found.public.recordComparison(record.Public.Step, true)
 	found.private.recordComparison(record.Private.Step, true)
 	answer.Record = world.AppendRecord(make([]byte, 0, len(found.encoded)+len(record.ReusedFrom)+8), record)
+	answer.Record = append(answer.Record, children...)
 	return answer, nil
+}
+
+func (matcher *matcher) loadRecord(
+	ctx context.Context, stored storedRecord, id string, step world.Step,
+) (*world.Record, error) {
+	if stored.encoded == nil {
+		return matcher.readRecord(ctx, matcher.batch.Origin, stored.agent, id, step)
+	}
+	record := new(world.Record)
+	_, err := world.DecodeRecord(stored.encoded, record)
+	return record, err
 }
 
 func hasLegalMoves(rules world.Rules, start world.Position, record *world.Record) bool {

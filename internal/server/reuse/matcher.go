@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,11 +44,17 @@ type Reader interface {
 	GetShardCount() int
 	GetAgentIDs(ctx context.Context, uid world.RunUID) ([]string, error)
 	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
-	GetRecord(ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration) (*world.Record, error)
+	GetRecordOfLife(
+		ctx context.Context, run *pb.Run, life query.Life, step world.Step, wait time.Duration,
+	) (*world.Record, error)
 	ScanSelection(ctx context.Context, run *pb.Run, request *api.ScanRequest, visit world.RecordVisitor) error
 	ReadMessages(
 		ctx context.Context, run *pb.Run, lastStep world.Step, cursors ...*pb.MailboxKey,
 	) (*pb.MessageList, error)
+	ReadMessagesTo(
+		ctx context.Context, run *pb.Run, recipientID string, lastStep world.Step, cursor world.MessageKey,
+	) (*pb.MessageList, error)
+	FindLife(ctx context.Context, run *pb.Run, id string, lastStep world.Step, wait time.Duration) (query.Life, error)
 	ReadTotals(ctx context.Context, run *pb.Run, firstStep, lastStep world.Step) ([]world.Counters, error)
 }
 
@@ -64,6 +71,8 @@ type matcher struct {
 	// These belong to the current batch.
 	batch   *coordinator.LookupBatch
 	hasRead atomic.Bool
+	// bornIDs has the children that the fork is known to have.
+	bornIDs sync.Map
 }
 
 // history identifies the origin's saved steps. A step can be saved again with another result only in a new opening.
@@ -82,6 +91,7 @@ func LookUp(ctx context.Context, reader Reader, batch *coordinator.LookupBatch) 
 	}
 	current.batch = batch
 	current.hasRead.Store(false)
+	current.bornIDs.Clear()
 	result, err := current.answerBatch(ctx)
 	if err != nil {
 		// The window assumes that the records which it has built are saved, so it is discarded with them.
@@ -107,7 +117,7 @@ func (matcher *matcher) answerBatch(ctx context.Context) (result coordinator.Loo
 		result.StepLimit, err = matcher.extendWindow(ctx, current, highestStep)
 	}
 	if err == nil {
-		result.Answers, err = matcher.answerLookups(ctx, result.StepLimit)
+		result.Answers, result.StepLimit, err = matcher.answerLookups(ctx, result.StepLimit)
 	}
 	if !matcher.hasRead.Load() {
 		return result, err
@@ -224,12 +234,15 @@ func (matcher *matcher) extendWindow(
 	return 0, err
 }
 
-func (matcher *matcher) answerLookups(ctx context.Context, stepLimit world.Step) ([]coordinator.Answer, error) {
+// answerLookups also returns stepLimit, lowered below the first lookup that waits for the fork's lowest clock.
+func (matcher *matcher) answerLookups(
+	ctx context.Context, stepLimit world.Step,
+) ([]coordinator.Answer, world.Step, error) {
 	lookups := matcher.batch.Lookups
-	answers := make([]coordinator.Answer, len(lookups))
+	answers, isUndecided := make([]coordinator.Answer, len(lookups)), make([]bool, len(lookups))
 	matches, err := matcher.compareRemoteInputs(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var nextIndex, resultBytes atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
@@ -241,7 +254,9 @@ func (matcher *matcher) answerLookups(ctx context.Context, stepLimit world.Step)
 					break
 				}
 				answer, err := matcher.findRecord(ctx, &lookups[index], matches[index])
-				if err != nil {
+				if isUndecided[index] = errors.Is(err, errUndecidedName); isUndecided[index] {
+					continue
+				} else if err != nil {
 					return err
 				}
 				answers[index] = answer
@@ -251,5 +266,9 @@ func (matcher *matcher) answerLookups(ctx context.Context, stepLimit world.Step)
 			return nil
 		})
 	}
-	return answers, group.Wait()
+	err = group.Wait()
+	if index := slices.Index(isUndecided, true); index >= 0 {
+		stepLimit = lookups[index].Step - 1
+	}
+	return answers, stepLimit, err
 }

@@ -14,6 +14,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/server/query"
 	"outstep/internal/world"
 )
 
@@ -23,6 +24,7 @@ var agentIDs = []string{"a", "b"}
 
 // fakeReader serves an origin with two distant agents, whose large private values change at every step.
 type fakeReader struct {
+	Reader
 	generation uint64
 	// forkPrivate, unless nil, replaces the private values of the fork, which otherwise equals the origin.
 	forkPrivate    []byte
@@ -49,11 +51,11 @@ func (reader *fakeReader) GetShardLineage(context.Context, int, world.RunUID) (*
 	return &pb.Progress{MinStep: stepCount, MaxStep: stepCount, Generation: reader.generation}, nil
 }
 
-func (reader *fakeReader) GetRecord(
-	_ context.Context, run *pb.Run, key world.AgentStep, _ time.Duration,
+func (reader *fakeReader) GetRecordOfLife(
+	_ context.Context, run *pb.Run, life query.Life, step world.Step, _ time.Duration,
 ) (*world.Record, error) {
 	reader.pointReadCount.Add(1)
-	record := buildRecord(key)
+	record := buildRecord(world.AgentStep{Agent: life.Agent, Step: step})
 	if run.GetUid() == forkUID && reader.forkPrivate != nil {
 		record.Private.Bytes = reader.forkPrivate
 	}

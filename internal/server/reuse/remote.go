@@ -37,7 +37,17 @@ func (matcher *matcher) compareRemoteInputs(ctx context.Context) ([]remoteMatch,
 		}
 	}
 	for _, indexes := range indexesByStep {
-		slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(lookups[a].Agent, lookups[b].Agent) })
+		if matcher.batch.Origin.GetSpec().HasBirths() {
+			if err := matcher.compareInboxesByID(ctx, indexes, matches); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		getOriginAgent := func(index int) world.AgentIndex {
+			_, found := matcher.findCall(&lookups[index])
+			return found.agent
+		}
+		slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(getOriginAgent(a), getOriginAgent(b)) })
 		for len(indexes) > 0 {
 			count, err := matcher.compareInboxes(ctx, indexes[:min(len(indexes), pb.MessagePageSize)], matches)
 			if err != nil {
@@ -55,7 +65,7 @@ func (matcher *matcher) compareInboxes(ctx context.Context, indexes []int, match
 	var cursors []*pb.MailboxKey
 	for _, index := range indexes {
 		_, found := matcher.findCall(&lookups[index])
-		cursors = append(cursors, pb.NewMailboxKey(window.originAgents[lookups[index].Agent], found.inboxCursor))
+		cursors = append(cursors, pb.NewMailboxKey(found.agent, found.inboxCursor))
 	}
 	matcher.hasRead.Store(true)
 	lastStep := lookups[indexes[0]].Step - window.rules.Lookahead
@@ -93,14 +103,23 @@ func (matcher *matcher) readForkInbox(
 	ctx context.Context, lookup *coordinator.Lookup,
 ) (inbox []world.InboxMessage, backlog world.MessageKey, err error) {
 	if fork := matcher.batch.Fork; lookup.Remote.IsInboxOmitted {
-		cursor := pb.NewMailboxKey(lookup.Agent, lookup.Remote.InboxCursor)
-		page, err := matcher.reader.ReadMessages(ctx, fork, lookup.Step-fork.GetSpec().GetRules().Lookahead, cursor)
+		var page *pb.MessageList
+		lastStep, cursor := lookup.Step-fork.GetSpec().GetRules().Lookahead, lookup.Remote.InboxCursor
+		if lookup.IDs != nil {
+			page, err = matcher.reader.ReadMessagesTo(ctx, fork, getOwnID(lookup), lastStep, cursor)
+		} else {
+			page, err = matcher.reader.ReadMessages(ctx, fork, lastStep, pb.NewMailboxKey(lookup.Agent, cursor))
+		}
 		inbox, backlog = page.SplitInbox()
 		return inbox, backlog, err
 	}
 	for _, message := range lookup.Remote.Inbox {
-		senderID := matcher.batch.IDs[message.Agent]
-		inbox = append(inbox, world.InboxMessage{From: senderID, Step: message.Step, Body: message.Body})
+		envelope := world.DecodeEnvelope(message.Body)
+		senderID := string(envelope.From)
+		if lookup.IDs == nil {
+			senderID = matcher.batch.IDs[message.Agent]
+		}
+		inbox = append(inbox, world.InboxMessage{From: senderID, Step: message.Step, Body: envelope.Body})
 	}
 	return inbox, backlog, nil
 }
@@ -122,12 +141,16 @@ func (window *window) readTotals(ctx context.Context, reader Reader, origin *pb.
 }
 
 // convertAttributes replaces the origin's indexes by the fork's. It fails if the fork has removed a followed agent.
-func (window *window) convertAttributes(attributes world.Attributes) (world.Attributes, error) {
-	return attributes.ResolveIDs(window.originIDs.GetID).Encode(window.forkIDs.FindIndex)
+func (window *window) convertAttributes(attributes world.Attributes, hasBirths bool) (world.Attributes, error) {
+	named := attributes.ResolveIDs(window.originIDs.GetID)
+	if hasBirths {
+		return named.EncodeWithIDs(), nil
+	}
+	return named.Encode(window.forkIDs.FindIndex)
 }
 
-func (window *window) hasEqualAttributes(frame *frame, lookup *coordinator.Lookup) bool {
-	converted, err := window.convertAttributes(frame.getAttributes(window.originAgents[lookup.Agent]))
+func (window *window) hasEqualAttributes(attributes world.Attributes, lookup *coordinator.Lookup) bool {
+	converted, err := window.convertAttributes(attributes, lookup.IDs != nil)
 	if lookup.Remote == nil {
 		return err == nil && converted == nil
 	}
@@ -135,19 +158,21 @@ func (window *window) hasEqualAttributes(frame *frame, lookup *coordinator.Looku
 }
 
 // convertSections gives the origin's record the fork's indexes, and reports whether the fork accepts its sections.
-// agent is the record's index in the fork.
-func (window *window) convertSections(record *world.Record, agent world.AgentIndex, origin, fork *pb.RunSpec) bool {
-	var messages []world.NamedMessage
-	for recipient, body := range record.Send.All() {
-		if recipient == record.Agent && window.isFalseBounce[string(body)] {
+func (window *window) convertSections(record *world.Record, lookup *coordinator.Lookup, origin, fork *pb.RunSpec) bool {
+	messages, ownID := record.Send.ResolveIDs(window.originIDs.GetID), record.GetID(window.originIDs)
+	for _, message := range messages {
+		if message.To == ownID && window.isFalseBounce[string(message.Body)] {
 			return false // The run's ids decide on a bounce, although they are no part of the request.
 		}
-		messages = append(messages, world.NamedMessage{To: window.originIDs[recipient], Body: body})
 	}
-	record.Agent = agent
+	record.Agent = lookup.Agent
 	var attributesErr, sendErr error
-	record.Attributes, attributesErr = window.convertAttributes(record.Attributes)
-	record.Send, sendErr = world.EncodeMessages(messages, window.forkIDs.FindIndex)
+	record.Attributes, attributesErr = window.convertAttributes(record.Attributes, fork.HasBirths())
+	if fork.HasBirths() {
+		record.ID, record.Send = []byte(ownID), world.EncodeEnvelopes(ownID, messages)
+	} else {
+		record.Send, sendErr = world.EncodeMessages(messages, window.forkIDs.FindIndex)
+	}
 	zeroCounters, hasNames := record.ZeroCounters.Convert(origin.GetCounterNames(), fork.GetCounterNames())
 	record.ZeroCounters = zeroCounters
 	return hasNames && cmp.Or(attributesErr, sendErr, fork.ValidateSections(record)) == nil
@@ -172,23 +197,25 @@ func (frame *frame) isSameRoom(a, b world.AgentIndex) bool {
 // hasNeighbors reports whether ranks, which includes the agents that center follows, has exactly its neighbors.
 func (frame *frame) hasNeighbors(center world.AgentIndex, ranks []rank) bool {
 	_, follows, _ := frame.getAttributes(center).Split()
-	followed, rules := slices.Collect(follows.All()), &frame.rules
+	followed, rules := frame.listFollowed(follows), &frame.rules
 	if len(followed) > 0 { // Otherwise the order makes no difference.
-		slices.SortFunc(ranks, func(a, b rank) int {
-			return cmp.Or(cmp.Compare(a.squaredDistance, b.squaredDistance), cmp.Compare(a.agent, b.agent))
-		})
+		slices.SortFunc(ranks, rank.compare)
 	}
-	nearbyCount, farthest := 0, rank{}
+	nearbyCount, followedCount, farthest := 0, 0, rank{}
 	for _, current := range ranks {
+		_, isFollowed := slices.BinarySearch(followed, current.agent)
+		if isFollowed {
+			followedCount++
+		}
 		if current.squaredDistance <= rules.Radius*rules.Radius && frame.isSameRoom(center, current.agent) &&
 			(rules.MaxNeighbors == 0 || nearbyCount < rules.MaxNeighbors) {
 			nearbyCount++
 			if current.exceeds(farthest) {
 				farthest = current
 			}
-		} else if _, isFollowed := slices.BinarySearch(followed, current.agent); !isFollowed {
+		} else if !isFollowed {
 			return false
 		}
 	}
-	return frame.hasNeighborSet(center, nearbyCount, farthest)
+	return followedCount == len(followed) && frame.hasNeighborSet(center, nearbyCount, farthest)
 }

@@ -25,12 +25,16 @@ var errScanStopped = errors.New("the window needs no further record")
 type window struct {
 	history *history
 	rules   world.Rules
-	// originAgents is indexed by the fork's agents. Both runs rank ids alike, so it preserves their order.
+	// originAgents is indexed by the fork's agents, unless the fork has births.
 	originAgents       []world.AgentIndex
 	originIDs, forkIDs world.AgentIDs
 	originFirstStep    world.Step
 	// isFalseBounce is keyed by the body of the bounce of a message to each agent that the fork has added.
 	isFalseBounce map[string]bool
+	// recipientIDs is nil unless the origin has births. It has those of the messages of each step that was read, from
+	// firstRecipientStep on.
+	recipientIDs       map[world.Step]map[string]bool
+	firstRecipientStep world.Step
 
 	// All scans continue one stream that begins at firstStep, and whose records up to lastStep have been read.
 	firstStep, lastStep, lowestClock world.Step
@@ -49,6 +53,9 @@ type cursor struct {
 	attributes      world.Attributes
 	inboxCursor     world.MessageKey
 	mayTravel       bool
+	// These two are set only in an origin with births, where an index passes from one agent to another.
+	id        string
+	isRemoved bool
 }
 
 // call is a step of the origin that is not idle.
@@ -57,7 +64,12 @@ type call struct {
 	inboxCursor  world.MessageKey
 	// public and private are the results.
 	public, private *version
-	// encoded is the stored record, or nil if it exceeded the window's memory limit.
+	storedRecord
+}
+
+type storedRecord struct {
+	agent world.AgentIndex
+	// encoded is nil if it exceeded the window's memory limit.
 	encoded []byte
 }
 
@@ -70,6 +82,9 @@ func newWindow(batch *coordinator.LookupBatch, originIDs []string, maxBytes int)
 		cursors: make([]cursor, len(originIDs)), frames: map[world.Step]*frame{}, maxBytes: maxBytes,
 		originIDs: originIDs, forkIDs: batch.IDs, originFirstStep: world.Step(spec.GetFirstStep()),
 		isFalseBounce: map[string]bool{},
+	}
+	if spec.HasBirths() {
+		window.recipientIDs, window.firstRecipientStep = map[world.Step]map[string]bool{}, firstStep+1
 	}
 	for agent, id := range batch.IDs {
 		if index, exists := slices.BinarySearch(originIDs, id); exists {
@@ -94,6 +109,7 @@ func (window *window) dropFrames(lowestClock world.Step) {
 			delete(window.frames, step)
 		}
 	}
+	window.dropRecipients()
 }
 
 // readSteps raises lastStep to targetStep, or until the window is full.
@@ -112,8 +128,11 @@ func (window *window) readSteps(ctx context.Context, reader Reader, origin *pb.R
 			}
 			currentStep, currentFrame = record.Step, window.addFrame(record.Step, origin)
 		}
-		cursor := &window.cursors[record.Agent]
-		if record.Step > window.firstStep && (cursor.public == nil || cursor.clock+1 != record.Step) {
+		if record.ID != nil {
+			window.observeLife(currentFrame, record, encoded)
+		}
+		if cursor := &window.cursors[record.Agent]; record.Step > window.firstStep && !record.IsBirth() &&
+			(cursor.public == nil || cursor.clock+1 != record.Step || cursor.id != string(record.ID)) {
 			return errHistoryChanged // The scan has skipped a step that was saved meanwhile.
 		}
 		window.addRecord(currentFrame, record, encoded)
@@ -137,8 +156,10 @@ func (window *window) addFrame(step world.Step, origin *pb.Run) *frame {
 	}
 	added := newFrame(window.rules, len(window.cursors))
 	added.params = origin.GetSpec().FindParams(step)
+	added.population = window.buildPopulation(step - 1)
+	window.chargeFrame(added, frameAgentBytes*len(added.ids))
 	for agent := range window.cursors {
-		if cursor := &window.cursors[agent]; cursor.clock >= step-1 {
+		if cursor := &window.cursors[agent]; cursor.clock >= step-1 && cursor.public != nil {
 			cursor.position, cursor.path = cursor.path.Follow(cursor.position, step-1-cursor.step)
 			cursor.step, added.states[agent] = step-1, visibleState{cursor.position, cursor.public}
 			if cursor.attributes != nil && added.attributes == nil {
@@ -148,7 +169,8 @@ func (window *window) addFrame(step world.Step, origin *pb.Run) *frame {
 			if cursor.attributes != nil {
 				added.attributes[agent] = cursor.attributes
 			}
-		} else if origin.GetState() == pb.RunState_RUN_STATE_CANCELED {
+		} else if origin.GetState() == pb.RunState_RUN_STATE_CANCELED &&
+			(!origin.GetSpec().HasBirths() || cursor.id != "" && !cursor.isRemoved) {
 			added.absentStates = append(added.absentStates, absentState{
 				lastPosition: cursor.position, maxDistance: window.rules.MaxSpeed * int64(step-1-cursor.step),
 				isUnbounded: cursor.mayTravel || cursor.public == nil,
@@ -166,7 +188,7 @@ func (window *window) chargeFrame(charged *frame, size int) {
 }
 
 func (window *window) addRecord(current *frame, record *world.Record, encoded []byte) {
-	cursor, isFirst := &window.cursors[record.Agent], record.Step == window.firstStep
+	cursor, isFirst := &window.cursors[record.Agent], record.Step == window.firstStep || record.IsBirth()
 	inputPrivate, inboxCursor, isSelfContained := cursor.private, cursor.inboxCursor, isFirst || !record.IsSpan()
 	if isSelfContained && !bytes.Equal(cursor.attributes, record.Attributes) {
 		cursor.attributes = bytes.Clone(record.Attributes)
@@ -186,15 +208,21 @@ func (window *window) addRecord(current *frame, record *world.Record, encoded []
 	}
 	if record.IsSpan() {
 		cursor.path = bytes.Clone(record.Idle.Path)
-	} else if current != nil {
-		added := &call{
+	} else if current != nil && !record.IsBirth() {
+		current.calls[record.Agent] = &call{
 			inputPrivate: inputPrivate, inboxCursor: inboxCursor, public: cursor.public, private: cursor.private,
+			storedRecord: window.retainRecord(current, record.Agent, encoded),
 		}
-		// The records of one step may exceed maxBytes, so the window stops retaining them at twice that.
-		if window.bytes+len(encoded) <= 2*window.maxBytes {
-			added.encoded = bytes.Clone(encoded)
-		}
-		current.calls[record.Agent] = added
-		window.chargeFrame(current, frameCallBytes+len(added.encoded)+len(added.public.Bytes)+len(added.private.Bytes))
+		window.chargeFrame(current, len(cursor.public.Bytes)+len(cursor.private.Bytes))
 	}
+}
+
+func (window *window) retainRecord(current *frame, agent world.AgentIndex, encoded []byte) storedRecord {
+	stored := storedRecord{agent: agent}
+	// The records of one step may exceed maxBytes, so the window stops retaining them at twice that.
+	if window.bytes+len(encoded) <= 2*window.maxBytes {
+		stored.encoded = bytes.Clone(encoded)
+	}
+	window.chargeFrame(current, frameCallBytes+len(stored.encoded))
+	return stored
 }
