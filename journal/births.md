@@ -78,6 +78,13 @@ its parent from different feeds, and the parent could advance first.
 other ids follow them in the id list of shard 0, and only a lookup of a name reads that part. Carried messages stay under the initial index of
 their recipient. **`diff`** matches agents by id, and holds one flag for each.
 
+**`reuse`** finds the origin's states by id, in each step's sorted ids, and copies a hit's children. Equal requests are not enough: the response
+may name a child that only the origin has. Such a name needs the fork's lowest clock at its first step, and one lookup. Until then, no lookup of
+that step or a later one is answered, since a miss would cost a call. Inboxes are read one at a time, but only if the scan has seen a message to that id.
+
+**`plan`** gives each agent of a trace an index, which it reuses after `max_skew` + 2 steps, and replays births on the real scoreboard. For the stub's
+town it runs the lockstep reference, because the generator that builds no requests knows only a fixed population.
+
 ## What the tests found
 
 - The first property test let a response name any child of an earlier step, and saved it at once. The load then reported lost births in 4 of 4
@@ -102,7 +109,7 @@ CPU time, which is that of all of outstep's processes, says anything. 100,000 li
 
 | Gap | Note |
 | --- | --- |
-| `reuse`, `plan`, `bench` | Refused. `reuse` must find the origin's record by id, and copy its children. The stub town has no births. |
+| `plan` and `bench` | They report no snapshot lag, and `bench` neither dispatch latency nor `verify`'s rate. The lower bound breaks ties under `max_neighbors` by index. A plan does not extrapolate a population's growth. |
 | Steps above `min_step` in a backup | They are recomputed after a restore. `backup/cut.go` would need the scoreboard's population. |
 | Balance | A town that descends from few agents uses few shards. A restore could spread the children that are born below the load's first step. |
 | Index limit | The run pauses once a shard has 10^7 / shard count indexes. No test reaches that. |

@@ -56,18 +56,6 @@ def buy_bread(request: Request) -> Response:
     return {"counters": {"demand": 1}, "output": f"pays {price}"}
 
 
-def give_birth(request: Request) -> Response:
-    return {"send": [{"to": "child", "body": {"name": "Kim"}}], "idle": UNTIL_MESSAGE}
-
-
-def arrive_and_leave(request: Request) -> Response:
-    if request["inbox"]:
-        profile = request["inbox"][0]["body"]
-        stay: Idle = {"steps": 5, "wake": "never"}
-        return {"room": None, "public": profile, "output": "is born", "idle": stay}
-    return {"room": request["agent"]["id"], "output": "is absent", "idle": UNTIL_MESSAGE}
-
-
 STEP_FUNCTIONS: dict[str, Callable[[Request], Response]] = {
     "commuter": ride_bus,
     "caller": hold_phone_call,
@@ -76,8 +64,6 @@ STEP_FUNCTIONS: dict[str, Callable[[Request], Response]] = {
     "listener": read_bulletin,
     "rich-buyer": buy_bread,
     "poor-buyer": buy_bread,
-    "parent": give_birth,
-    "child": arrive_and_leave,
 }
 
 

@@ -1,4 +1,4 @@
-# A bus, a phone call, a broadcast, a market and a birth. Start `.venv/bin/python remote.py` first.
+# A bus, a phone call, a broadcast and a market. Start `.venv/bin/python remote.py` first.
 seed: 42
 steps: 16
 world: {width: 1000, height: 1000}

@@ -48,9 +48,6 @@ func (flags *benchScenarioFlags) loadScenario(path string) (*scenario.Scenario, 
 		return nil, newInputError(
 			"%s: a benchmark needs model.kind stub, at least one step, and agents instead of from", path)
 	}
-	if spec.HasBirths() {
-		return nil, newInputError("%s: a benchmark cannot have max_agents", path)
-	}
 	if flags.agentCount == 0 {
 		return loaded, nil
 	}

@@ -116,10 +116,11 @@ func newPlanCommand() *cobra.Command {
 			return inputError{err}
 		}
 		if len(options.SlotCounts) == 0 {
-			loaded.Spec.AgentCount = int32(trace.AgentCount) // not yet known with `from`
+			loaded.Spec.AgentCount = int32(trace.CountInitialAgents()) // not yet known with `from`
 			counts := []int{chooseTotalSlotCount(loaded.Spec, options.Backend, filelimit.Get())}
 			if len(*gpuCounts) == 0 {
-				counts = append(counts, max(1, trace.AgentCount/20), max(1, trace.AgentCount/5), trace.AgentCount)
+				count := trace.CountInitialAgents()
+				counts = append(counts, max(1, count/20), max(1, count/5), count)
 			}
 			options.SlotCounts = slices.Compact(slices.Sorted(slices.Values(counts)))
 		}

@@ -15,7 +15,7 @@ func printPlan(writer io.Writer, plan *planner.Plan, settings backend.Settings) 
 		formatCount(plan.AgentCount), formatCount(plan.StepCount), humanize.Bytes(uint64(plan.StoredBytes)))
 	if plan.IdleStepCount > 0 {
 		fmt.Fprintf(writer, "%.1f%% of the steps are idle and need no call, in the baselines too.\n\n",
-			100*float64(plan.IdleStepCount)/float64(plan.AgentCount*plan.StepCount))
+			100*float64(plan.IdleStepCount)/float64(plan.CountAgentSteps()))
 	}
 	printExtrapolation(writer, plan.SimulatedStepCount, plan.StepCount)
 	if plan.Notice != "" {

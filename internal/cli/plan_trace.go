@@ -39,7 +39,7 @@ func isUsedByPlan(key string, loaded *scenario.Scenario, hasPilot bool) bool {
 		return isWithin("seed", "steps", "world", "radius", "max_speed", "metric", "max_skew", "max_neighbors",
 			"agents", "from.step", "model.kind", "model.timeout", "model.max_calls_per_second",
 			"model.max_concurrent_calls", "model.calls_per_endpoint", "model.hedging", "model.prediction",
-			"model.dispatch_order", "lookahead", "counter_names")
+			"model.dispatch_order", "lookahead", "counter_names", "max_agents")
 	}
 }
 
@@ -67,9 +67,6 @@ func generateTrace(command *cobra.Command, loaded *scenario.Scenario) (*workload
 	if loaded.From != nil || command.Flags().Changed("servers") || command.Flags().Changed("data-dir") {
 		return nil, newInputError("--run-id is required with --servers, --data-dir or a scenario that has from")
 	}
-	if spec.HasBirths() {
-		return nil, newInputError("a plan cannot cover a scenario with max_agents")
-	}
 	if count := int64(spec.AgentCount) * int64(spec.Steps); count > planner.MaxAgentStepCount {
 		return nil, newInputError("a plan covers at most %s agent steps, got %s; plan a part with --set steps=N",
 			formatCount(planner.MaxAgentStepCount), formatCount(count))
@@ -94,9 +91,6 @@ func readTrace(
 	}
 	spec, err := pilot.GetSpec(ctx, pilot.RunReference)
 	if err != nil {
-		return nil, err
-	}
-	if err := refuseBirths(pilot.RunStatus, "plan"); err != nil {
 		return nil, err
 	}
 	if pilot.ReusedSteps > 0 {
@@ -129,7 +123,11 @@ func readTrace(
 	recorder := workload.NewRecorder(planned.GetRules(), max(firstStep, lastStep-stepCount), int(spec.AgentCount))
 	selection := api.Selection{FirstStep: firstStep, LastStep: lastStep}
 	usage := planner.NewUsageRecorder(firstStep)
-	err = pilot.ScanSteps(ctx, pilot.RunReference, selection, func(record *world.Record) error {
+	scanSteps := pilot.ScanSteps
+	if spec.HasBirths() {
+		scanSteps = pilot.ScanRecords
+	}
+	err = scanSteps(ctx, pilot.RunReference, selection, func(record *world.Record) error {
 		usage.AddRecord(record)
 		if record.Step < lastStep-stepCount {
 			return nil

@@ -38,11 +38,3 @@ func (check *verification) verifyPopulation(ctx context.Context) error {
 	}
 	return verifier.Finish(ctx, check.lastStep)
 }
-
-// refuseBirths returns an error for a run with births, which command does not support.
-func refuseBirths(run *api.RunStatus, command string) error {
-	if run.HasBirths() {
-		return newInputError("run %q has max_agents, which %s does not support", run.ID, command)
-	}
-	return nil
-}

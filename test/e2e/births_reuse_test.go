@@ -66,13 +66,13 @@ func TestReuseJudgesNamesInTheFork(t *testing.T) {
 		}
 	})
 	path := model.writeScenario(t, 5, `{"id":"ada","x":0,"y":0}`, `{"id":"parent","x":99,"y":0}`)
-	path = editScenario(t, path, "radius: 10", scriptedBirthSettings)
-	origin := getSharedCluster(t, 3).submitRun(t, path)
+	origin := getSharedCluster(t, 3).submitRun(t, editScenario(t, path, "radius: 10", scriptedBirthSettings))
 	require.Contains(t, origin.waitAndExport(), `"to":"`+childID)
 	edits := writeFile(t, t.TempDir(), "edits.jsonl", `{"id":"parent","y":1}`)
 	for from, hasChild := range map[string]bool{"": true, ", edits: " + edits: false} {
-		fork := origin.cluster.submitRun(t, editScenario(t, path, "agents: {file: agents.jsonl}",
-			fmt.Sprintf("from: {run: %s, step: 1, reuse: true%s}", origin.id, from)))
+		forkPath := editScenario(t, path, "agents: {file: agents.jsonl}",
+			fmt.Sprintf("from: {run: %s, step: 1, reuse: true%s}", origin.id, from))
+		fork := origin.cluster.submitRun(t, editScenario(t, forkPath, "radius: 10", scriptedBirthSettings))
 		require.Equal(t, hasChild, strings.Contains(fork.waitAndExport(), childID))
 		fork.runCommand("verify")
 	}

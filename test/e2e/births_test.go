@@ -210,7 +210,7 @@ func TestLargeChildrenAreSavedWithTheirParent(t *testing.T) {
 	t.Parallel()
 	town := startHive(t, hive.Model{QueenCount: 2, SpawnShare: 0.3, RemoveShare: 0.6, PrivateBytes: 500_000}, 6,
 		"steps: 8\nmax_agents: 1000", "")
-	town.requireLockstep(getSharedCluster(t, 3).submitRun(t, town.path))
+	town.requireLockstep(startClusterForLargeRecords(t).submitRun(t, town.path))
 }
 
 // A server sorts 64 MiB of a step at a time, and each family fills most of a response.
@@ -222,7 +222,7 @@ func TestSnapshotOfLargeFamiliesIsInIDOrder(t *testing.T) {
 		call.sendResponse(http.StatusOK, `{"spawn":[`+child+strings.Repeat(","+child, 29)+`]}`)
 	})
 	path := editScenario(t, model.writeScenario(t, 1, buildAgentLines(3)...), "radius: 10", scriptedBirthSettings)
-	run := getSharedCluster(t, 3).submitRun(t, path)
+	run := startClusterForLargeRecords(t).submitRun(t, path)
 	run.runCommand("wait")
 	snapshot := run.fetchBody("/snapshots/1")
 	require.Equal(t, 3*31, strings.Count(snapshot, "\n"))
@@ -538,16 +538,37 @@ func TestEditsOfAForkWithBirths(t *testing.T) {
 	restored.runCommand("verify")
 }
 
-func TestUnsupportedCommandsRefuseARunWithBirths(t *testing.T) {
+func TestForkOfARunWithBirthsNeedsMaxAgents(t *testing.T) {
 	t.Parallel()
 	town := startHive(t, steadyHive, 5, "steps: 4\n"+remoteHiveSettings+"2", "")
 	run := getSharedCluster(t, 3).submitRun(t, town.path)
 	run.runCommand("wait")
-	from := fmt.Sprintf("run: %s, step: 2", run.id)
-	for _, arguments := range [][]string{
-		{"plan", town.path, "--run-id", run.id},
-		{"submit", editScenario(t, town.writeFork(t, from), "max_agents: 100000", ""), "--run-id", run.id + "-a"},
-	} {
-		run.cluster.startCommand(t, arguments...).requireExit(2, "max_agents")
-	}
+	path := editScenario(t, town.writeFork(t, fmt.Sprintf("run: %s, step: 2", run.id)), "max_agents: 100000", "")
+	run.cluster.startCommand(t, "submit", path, "--run-id", run.id+"-a").requireExit(2, "max_agents")
+}
+
+func TestPlanFromAPilotWithBirthsHasItsCalls(t *testing.T) {
+	t.Parallel()
+	town := startHive(t, steadyHive, 40, "steps: 25\nmax_skew: 4\n"+remoteHiveSettings+"3", "")
+	run := getSharedCluster(t, 3).submitRun(t, town.path)
+	run.runCommand("wait")
+	command := run.cluster.startCommand(t, "plan", town.path, "--run-id", run.id, "--slots", "8", "--json")
+	plan := parseJSON[struct {
+		AgentCount int `json:"agent_count"`
+		Forecasts  []struct{ Calls int64 }
+	}](t, command.requireExit(0))
+	require.Equal(t, 40, plan.AgentCount)
+	require.Equal(t, town.callCount.Load(), plan.Forecasts[0].Calls)
+}
+
+func TestBenchChecksAStubTownWithBirths(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	path := writeFile(t, directory, "town.yaml", `{seed: 1, steps: 30, world: {width: 5000, height: 5000}, radius: 500,
+  max_speed: 100, lookahead: 3, max_agents: 10000, agents: {generate: {count: 40}}, model: {kind: stub, stub: {
+    time_scale: 0.001, routine: {day_steps: 24}, city: {rooms: true, message_share: 0.2, news_period: 5},
+    population: {birth_share: 0.1, removal_share: 0.1}}}}`)
+	output := runOutstep(t, "bench", path, "--workers", "1", "--temp-dir", directory)
+	require.Regexp(t, `population +\d{2,} ids`, output)
+	require.Contains(t, output, "records equal lockstep")
 }

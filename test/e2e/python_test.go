@@ -176,7 +176,6 @@ func TestPythonRemoteEffectPatterns(t *testing.T) {
 		"caller":   {6: "Lunch at noon?", 8: "hangs up"},
 		"callee":   {5: "Hello?", 7: "Gladly.", 8: "hangs up"},
 		"listener": {2: "bulletin of step 1", 12: "bulletin of step 11"},
-		"child":    {1: "is absent", 5: "is born", 11: "is absent"},
 		"poor-buyer": {
 			1: "pays 1", 2: "pays 1", 3: "pays 1", 4: "pays 1", 9: "pays 2", 10: "pays 2", 11: "pays 2", 12: "pays 2",
 		},

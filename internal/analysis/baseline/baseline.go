@@ -89,6 +89,9 @@ func ComputeTimes(rules world.Rules, frames iter.Seq[*workload.Frame], cache bac
 			minTotalLatency += call.latency
 			finishTimes[call.agent] += call.latency
 		}
+		for _, child := range frame.GetChildren() {
+			finishTimes[child.Agent] = finishTimes[child.Parent]
+		}
 		group.Wait()
 		previous = frame
 	}

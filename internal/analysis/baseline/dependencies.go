@@ -36,11 +36,11 @@ func (times *dependencyTimes) computeStartTimes(
 	if times.rules.Lookahead > 0 {
 		times.delayEffects(finishedStep{previous.Effects, finishTimes})
 	}
-	grid := lockstep.NewGrid(times.rules, previous.Positions).WithAttributes(times.attributes)
+	grid := previous.BuildGrid(times.rules, times.attributes)
 	startTimes := slices.Clone(finishTimes)
 	_ = lockstep.ForEachAgent(len(startTimes), 0, func(neighbors *[]world.AgentIndex, agent world.AgentIndex) error {
 		switch frame.Kinds[agent] {
-		case workload.IdleNeverWaking, workload.IdleUntilMessage:
+		case workload.IdleNeverWaking, workload.IdleUntilMessage, workload.Birth, workload.Absent:
 			return nil
 		case workload.Call, workload.WakingCall:
 			startTimes[agent] = max(startTimes[agent], times.inboxTimes[agent], times.totalsTime)

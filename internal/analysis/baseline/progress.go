@@ -50,7 +50,8 @@ type ProgressTracker struct {
 	lowestClock                          int
 }
 
-// NewProgressTracker returns a tracker at time 0 with no saved steps.
+// NewProgressTracker returns a tracker at time 0 with no saved steps. An agentCount of 0, for a run with births,
+// leaves the snapshot lag at 0.
 func NewProgressTracker(agentCount int) *ProgressTracker {
 	return &ProgressTracker{
 		agentCount: agentCount, progress: Progress{WindowSeconds: minWindowSeconds}, boundaryCalls: []float64{0},
@@ -62,7 +63,10 @@ func NewProgressTracker(agentCount int) *ProgressTracker {
 func (tracker *ProgressTracker) AddSample(seconds float64, savedSteps, idleSteps int64, lowestClock int) {
 	progress := &tracker.progress
 	tracker.closeWindows(seconds, float64(savedSteps-idleSteps))
-	lag := float64(savedSteps)/float64(tracker.agentCount) - float64(lowestClock)
+	lag := 0.0
+	if tracker.agentCount > 0 {
+		lag = float64(savedSteps)/float64(tracker.agentCount) - float64(lowestClock)
+	}
 	tracker.lagIntegral += lag * (seconds - tracker.seconds)
 	progress.MaxSnapshotLag = max(progress.MaxSnapshotLag, lag)
 	progress.MaxSnapshotInterval = max(progress.MaxSnapshotInterval, seconds-tracker.snapshotSeconds)

@@ -14,7 +14,12 @@ type Cost struct {
 
 // CountNeededCalls returns the calls of the run without any extra or repeated one.
 func (plan *Plan) CountNeededCalls() int64 {
-	return int64(plan.AgentCount*plan.StepCount) - plan.IdleStepCount
+	return plan.CountAgentSteps() - plan.IdleStepCount
+}
+
+// CountAgentSteps returns the calls and the idle steps.
+func (plan *Plan) CountAgentSteps() int64 {
+	return int64(plan.AgentCount*plan.StepCount) + plan.addedStepCount
 }
 
 // addCosts follows extrapolateTotals. An extra or repeated call costs as much as an ordinary one.

@@ -51,7 +51,7 @@ func BuildGPUPlan(ctx context.Context, trace *workload.Trace, options Options, g
 		return nil, err
 	}
 	plan := &GPUPlan{
-		Notice: backend.GPUNotice, TokenSizes: trace.DescribeTokens(), AgentCount: trace.AgentCount,
+		Notice: backend.GPUNotice, TokenSizes: trace.DescribeTokens(), AgentCount: trace.CountInitialAgents(),
 		StepCount: max(options.StepCount, simulatedStepCount), SimulatedStepCount: simulatedStepCount,
 		Forecasts: make([]GPUForecast, len(gpuCounts)*len(options.SlotCounts)),
 	}

@@ -26,7 +26,7 @@ type LookaheadForecast struct {
 func compareLookaheads(ctx context.Context, trace *workload.Trace, options Options) ([]LookaheadForecast, error) {
 	forecasts := []LookaheadForecast{}
 	for _, lookahead := range options.Lookaheads {
-		if own := int(trace.Rules.Lookahead); !options.IsRecorded || own == 0 || lookahead <= own {
+		if own := int(trace.Rules.Lookahead); !options.IsRecorded && !trace.HasBirths() || own == 0 || lookahead <= own {
 			forecasts = append(forecasts, LookaheadForecast{Lookahead: lookahead})
 		}
 	}
@@ -39,7 +39,7 @@ func compareLookaheads(ctx context.Context, trace *workload.Trace, options Optio
 			forecast, config := &forecasts[index], options.Config
 			variant := trace.BuildVariant(world.Step(forecast.Lookahead))
 			config.SlotCount = slices.Max(options.SlotCounts)
-			if !options.IsRecorded {
+			if !options.IsRecorded && !trace.HasBirths() {
 				config.GetLatency = variant.GetLatency
 			}
 			outcome, err := Simulate(ctx, variant, config)

@@ -37,6 +37,8 @@ func CheckPilotSpec(pilot, planned *pb.RunSpec) error {
 		key = "params"
 	case !proto.Equal(&pb.RunSpec{ParamChanges: planned.ParamChanges}, &pb.RunSpec{ParamChanges: pilot.ParamChanges}):
 		key = "param_changes"
+	case planned.HasBirths() != pilot.HasBirths():
+		key = "max_agents"
 	case planned.Lookahead != pilot.Lookahead:
 		key = "lookahead"
 	case plannedModel.GetKind() != pilotModel.GetKind():
@@ -69,14 +71,23 @@ func CheckPilotTrace(trace *workload.Trace, pilotRules world.Rules) error {
 	}
 	for _, frame := range trace.Frames {
 		for agent, position := range frame.Positions {
+			if frame.Kinds[agent] == workload.Absent {
+				continue
+			}
 			if err := settings.CheckPosition(rules, int64(position.X), int64(position.Y)); err != nil {
 				return fmt.Errorf("at step %d, %w", frame.Step, err)
 			}
-			mayTravel := rules.Lookahead > 0 && frame.Kinds[agent] == workload.IdleNeverWaking
+			mayTravel := rules.Lookahead > 0 && frame.Kinds[agent] == workload.IdleNeverWaking ||
+				frame.Kinds[agent] == workload.Birth
 			if origin := previous.Positions[agent]; !mayTravel &&
 				!rules.Metric.IsWithin(origin, position, rules.MaxSpeed) {
 				return fmt.Errorf("the scenario's max_speed and metric forbid the move from (%d, %d) to (%d, %d) "+
 					"at step %d", origin.X, origin.Y, position.X, position.Y, frame.Step)
+			}
+		}
+		for _, child := range frame.GetChildren() {
+			if !rules.Metric.IsWithin(previous.Positions[child.Parent], frame.Positions[child.Agent], rules.MaxSpeed) {
+				return fmt.Errorf("the scenario's max_speed and metric forbid the position of child %q", child.ID)
 			}
 		}
 		previous = frame

@@ -60,6 +60,8 @@ type Plan struct {
 	SimulatedStepCount int    `json:"simulated_step_count"`
 	// IdleStepCount counts the agent steps that need no call.
 	IdleStepCount int64 `json:"idle_steps"`
+	// addedStepCount is what births and removals add to AgentCount * StepCount.
+	addedStepCount int64
 	// StoredBytes is the size of one copy of all records, before compression.
 	StoredBytes int64      `json:"stored_bytes"`
 	Forecasts   []Forecast `json:"forecasts"`
@@ -112,14 +114,18 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 		return nil, err
 	}
 	options.GetLatency = trace.GetLatency
-	if options.IsRecorded {
+	if options.IsRecorded || trace.HasBirths() {
 		options.GetLatency = newRecordedLatency(trace)
 	}
 	plan := &Plan{
-		AgentCount: trace.AgentCount, SimulatedStepCount: int(trace.LastStep - trace.FirstStep),
+		AgentCount: trace.CountInitialAgents(), SimulatedStepCount: int(trace.LastStep - trace.FirstStep),
 		IdleStepCount: trace.CountSteps(workload.IdleUntilChange, workload.IdleNeverWaking, workload.IdleUntilMessage),
 		StoredBytes:   int64(trace.MeanRecordBytes*float64(trace.AgentCount*len(trace.Frames))) - trace.InitialBytes,
 		Forecasts:     make([]Forecast, len(options.SlotCounts)), Trials: options.listTrials(),
+	}
+	if trace.HasBirths() {
+		plan.addedStepCount = trace.CountSteps(workload.Call, workload.WakingCall) -
+			(int64(plan.AgentCount*plan.SimulatedStepCount) - plan.IdleStepCount)
 	}
 	if options.Backend.HasGPU() {
 		plan.Notice = backend.GPUNotice
@@ -187,7 +193,7 @@ func (plan *Plan) extrapolateTotals(stepCount int) {
 			&outcome.PromptTokenCount, &outcome.CachedTokenCount)
 	}
 	plan.UnlimitedSeconds *= factor
-	scaleValues(factor, &plan.StoredBytes, &plan.IdleStepCount)
+	scaleValues(factor, &plan.StoredBytes, &plan.IdleStepCount, &plan.addedStepCount)
 	for index := range plan.Forecasts {
 		forecast := &plan.Forecasts[index]
 		scaleOutcome(&forecast.Outcome)

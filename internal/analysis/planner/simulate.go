@@ -95,6 +95,9 @@ type simulation struct {
 func Simulate(ctx context.Context, trace *workload.Trace, config Config) (Outcome, error) {
 	simulation := newSimulation(trace, config)
 	busyTime, tracker := 0.0, baseline.NewProgressTracker(trace.AgentCount)
+	if trace.HasBirths() {
+		tracker = baseline.NewProgressTracker(0)
+	}
 	for eventCount := 0; simulation.board.GetLowestSavedClock() < trace.LastStep; eventCount++ {
 		if eventCount%4096 == 0 && ctx.Err() != nil {
 			return Outcome{}, ctx.Err()
@@ -132,7 +135,7 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 		endpoints: backend.New(config.Backend, config.TimeScale),
 		board: scoreboard.New(scoreboard.Config{
 			Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep,
-			KeepsHistories: trace.HasFollows(),
+			KeepsHistories: trace.HasFollows(), IDs: trace.BuildInitialIDs(),
 		}, trace.BuildInitialStates()),
 	}
 	trace.ReplayInitialPeriods(simulation.board)
@@ -142,10 +145,14 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 	for index := range simulation.endpoints {
 		model.Urls = append(model.Urls, fmt.Sprintf("http://endpoint-%d.invalid/step", index+1))
 	}
-	simulation.run = simulation.dispatcher.AddRun(&pb.Run{Spec: &pb.RunSpec{
+	spec := &pb.RunSpec{
 		FirstStep: int32(trace.FirstStep), Steps: int32(trace.LastStep), AgentCount: int32(trace.AgentCount),
 		Model: model,
-	}})
+	}
+	if trace.HasBirths() {
+		spec.MaxAgents = world.MaxAgentCount
+	}
+	simulation.run = simulation.dispatcher.AddRun(&pb.Run{Spec: spec})
 	simulation.run.Load(simulation.board)
 	simulation.run.Start()
 	for remaining := config.SlotCount; remaining > 0; remaining -= config.WorkerSlotCount {
@@ -238,7 +245,7 @@ func (simulation *simulation) saveIfPossible(call *simulatedCall) {
 
 // commitStep ignores all results of a step but the first, as a shard does.
 func (simulation *simulation) commitStep(saved world.AgentStep) {
-	if saved.Step != simulation.board.GetClock(saved.Agent)+1 {
+	if saved.Step != simulation.board.GetClock(saved.Agent)+1 || !simulation.board.IsLiving(saved.Agent) {
 		return
 	}
 	simulation.savedStepCount++
@@ -258,6 +265,12 @@ func (board dispatchedBoard) Advance(agent world.AgentIndex, state world.State) 
 func (board dispatchedBoard) SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod) {
 	board.run.SetIdlePeriod(agent, period)
 }
+
+func (board dispatchedBoard) AddChild(first world.AgentStep, id string, state world.State) bool {
+	return board.run.AddChild(first, id, state)
+}
+
+func (board dispatchedBoard) RemoveAgent(agent world.AgentIndex) { board.run.RemoveAgent(agent) }
 
 // eventHeap passes no event through the interface values of container/heap, which would allocate.
 type eventHeap []event

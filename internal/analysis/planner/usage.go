@@ -36,7 +36,7 @@ func (recorder *UsageRecorder) AddRecord(record *world.Record) {
 		return
 	}
 	recorder.callCounts = padWithZeros(recorder.callCounts, index+1)
-	if record.IsSpan() {
+	if record.IsSpan() || record.IsBirth() {
 		return
 	}
 	recorder.callCounts[index]++

@@ -33,6 +33,9 @@ func NewReference(run string, spec *pb.RunSpec) (lockstep.Config, error) {
 				result.Send = append(result.Send, world.NamedMessage{To: recipient, Body: response.MessageBody})
 			}
 		}
+		if result.IsRemoved = response.IsRemoved; response.Child != nil {
+			result.Spawn = []world.Agent{*response.Child}
+		}
 		return result, err
 	}
 	return config, err

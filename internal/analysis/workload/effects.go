@@ -42,7 +42,7 @@ func (frame *Frame) UpdateAttributes(attributes []world.Attributes) []world.Attr
 		attributes = make([]world.Attributes, len(frame.Kinds))
 	}
 	for agent := range attributes {
-		if !frame.Kinds[agent].IsIdle() {
+		if kind := frame.Kinds[agent]; !kind.IsIdle() || kind >= Birth {
 			attributes[agent] = nil
 		}
 	}
@@ -54,7 +54,7 @@ func (frame *Frame) UpdateAttributes(attributes []world.Attributes) []world.Attr
 
 // HasRemoteEffects reports whether anything but distance determines the dependencies.
 func (trace *Trace) HasRemoteEffects() bool {
-	return trace.Rules.Lookahead > 0 ||
+	return trace.Rules.Lookahead > 0 || trace.HasBirths() ||
 		slices.ContainsFunc(trace.Frames, func(frame *Frame) bool { return len(frame.Effects) > 0 })
 }
 

@@ -36,8 +36,11 @@ func NewGenerator(spec *pb.RunSpec, agents []world.Agent) (*Generator, error) {
 	return generator, err
 }
 
-// GenerateFrames yields the initial frame and then every step's. It retains only the latest.
+// GenerateFrames yields the initial frame and then every step's. Without births, it retains only the latest.
 func (generator *Generator) GenerateFrames() iter.Seq[*Frame] {
+	if generator.town.HasBirths() {
+		return slices.Values(generator.recordPopulation().Frames)
+	}
 	return func(yield func(*Frame) bool) {
 		frame := newFrame(world.Step(generator.spec.FirstStep), len(generator.agents))
 		for index := range generator.agents {
@@ -190,6 +193,9 @@ func (state *generatorState) classifyStep(
 
 // GenerateTrace returns all frames.
 func (generator *Generator) GenerateTrace() *Trace {
+	if generator.town.HasBirths() {
+		return generator.recordPopulation()
+	}
 	spec := generator.spec
 	trace := &Trace{
 		Rules: spec.GetRules(), AgentCount: len(generator.agents), FirstStep: world.Step(spec.FirstStep),

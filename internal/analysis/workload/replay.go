@@ -9,16 +9,19 @@ type Board interface {
 	SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod)
 	SetAttributes(agent world.AgentIndex, attributes world.Attributes)
 	WakeAt(agent world.AgentIndex, step world.Step)
+	AddChild(first world.AgentStep, id string, state world.State) bool
+	RemoveAgent(agent world.AgentIndex)
 }
 
 // ReplayInitialPeriods declares the attributes and idle periods that are in progress at FirstStep to a new board.
 func (trace *Trace) ReplayInitialPeriods(board Board) {
-	for agent := range world.AgentIndex(trace.AgentCount) {
+	for agent := range world.AgentIndex(trace.CountInitialAgents()) {
 		board.SetAttributes(agent, trace.Frames[0].findEffects(agent).Attributes)
 		// A board wakes nobody at its first step, so a period that ends there is left out.
 		if trace.LastStep > trace.FirstStep && trace.Frames[1].Kinds[agent].IsIdle() {
 			board.SetIdlePeriod(agent, trace.BuildIdlePeriod(world.AgentStep{Agent: agent, Step: trace.FirstStep}))
 		}
+		trace.Frames[0].replayRemoval(board, agent)
 	}
 }
 
@@ -29,6 +32,7 @@ func (trace *Trace) ReplayCall(board Board, call world.AgentStep) {
 	if frame.PublicSteps[call.Agent] == call.Step {
 		state.Public = &world.Value{Step: call.Step}
 	}
+	frame.replayBirths(board, call.Agent)
 	board.Advance(call.Agent, state)
 	effects := frame.findEffects(call.Agent)
 	board.SetAttributes(call.Agent, effects.Attributes)
@@ -36,6 +40,7 @@ func (trace *Trace) ReplayCall(board Board, call world.AgentStep) {
 	for recipient := range effects.Send.All() {
 		board.WakeAt(recipient, call.Step+trace.Rules.Lookahead)
 	}
+	frame.replayRemoval(board, call.Agent)
 }
 
 // BuildIdlePeriod returns the period that follows source, up to and including the step that wakes the agent.
@@ -43,6 +48,10 @@ func (trace *Trace) BuildIdlePeriod(source world.AgentStep) (period world.IdlePe
 	position, pathBytes := trace.GetFrame(source.Step).Positions[source.Agent], 0
 	for _, frame := range trace.Frames[source.Step-trace.FirstStep+1:] {
 		kind, next := frame.Kinds[source.Agent], frame.Positions[source.Agent]
+		// A board that missed a wake would miss that call's births too.
+		if frame.population != nil && (kind == WakingCall || kind >= Birth) {
+			break
+		}
 		if kind != Call {
 			period.SourceStep, period.LastStep = source.Step, frame.Step
 		}
@@ -51,7 +60,7 @@ func (trace *Trace) BuildIdlePeriod(source world.AgentStep) (period world.IdlePe
 			period.Wake = world.WakeNever
 		case IdleUntilMessage:
 			period.Wake = world.WakeOnMessage
-		case Call, WakingCall, IdleUntilChange:
+		case Call, WakingCall, IdleUntilChange, Birth, Absent:
 		}
 		if !kind.IsIdle() {
 			break

@@ -52,9 +52,12 @@ func (trace *Trace) computeRequestSizes() {
 	var attributes []world.Attributes
 	for _, frame := range trace.Frames[:len(trace.Frames)-1] {
 		attributes = frame.UpdateAttributes(attributes)
-		grid := lockstep.NewGrid(trace.Rules, frame.Positions).WithAttributes(attributes)
+		grid := frame.BuildGrid(trace.Rules, attributes)
 		counts := make([]uint8, trace.AgentCount)
 		_ = lockstep.ForEachAgent(len(counts), 0, func(neighbors *[]world.AgentIndex, agent world.AgentIndex) error {
+			if frame.Kinds[agent] == Absent {
+				return nil
+			}
 			*neighbors = grid.FindNeighbors(*neighbors, agent)
 			counts[agent] = uint8(min(len(*neighbors), backend.MaxPromptNeighborCount))
 			return nil

@@ -56,12 +56,8 @@ func (tokens *recordedTokens) addRecord(record *world.Record, stepIndex, agentCo
 	if promptCount < 1 {
 		return
 	}
-	if tokens.agents == nil {
-		tokens.agents = make([]agentTokens, agentCount)
-	}
-	for len(tokens.outputCounts) <= stepIndex {
-		tokens.outputCounts = append(tokens.outputCounts, make([]uint16, agentCount))
-	}
+	tokens.agents, tokens.outputCounts = pad(tokens.agents, agentCount), pad(tokens.outputCounts, stepIndex+1)
+	tokens.outputCounts[stepIndex] = pad(tokens.outputCounts[stepIndex], agentCount)
 	tokens.outputCounts[stepIndex][record.Agent] = uint16(max(1, outputCount))
 	tokens.output.addSample(outputCount)
 	tokens.prompt.addSample(promptCount)
@@ -80,7 +76,7 @@ func (tokens *recordedTokens) buildCall(stepIndex int, agent world.AgentIndex) b
 	promptCount := cmp.Or(tokens.agents[agent].prompt.getValue(), tokens.prompt.getValue())
 	stableCount := promptCount * cmp.Or(tokens.stableShare.getValue(), assumedStableShare)
 	outputCount := int(tokens.output.getValue())
-	if stepIndex < len(tokens.outputCounts) {
+	if stepIndex < len(tokens.outputCounts) && int(agent) < len(tokens.outputCounts[stepIndex]) {
 		outputCount = cmp.Or(int(tokens.outputCounts[stepIndex][agent]), outputCount)
 	}
 	return backend.Call{

@@ -23,6 +23,9 @@ const (
 	IdleUntilChange
 	IdleNeverWaking
 	IdleUntilMessage
+	// Birth is a child's first step, and Absent a step at which the index has no agent.
+	Birth
+	Absent
 )
 
 // IsIdle reports whether the step needs no call.
@@ -55,12 +58,14 @@ type Frame struct {
 	Kinds               []StepKind
 	// Effects is in id order. It omits the idle steps after the first frame, and the calls that have none.
 	Effects []CallEffects
+	// population is nil unless the trace has births.
+	population *framePopulation
 }
 
 func newFrame(step world.Step, agentCount int) *Frame {
 	return &Frame{
 		step, make([]world.Position, agentCount), make([]world.Step, agentCount), make([]uint32, agentCount),
-		make([]StepKind, agentCount), nil,
+		make([]StepKind, agentCount), nil, nil,
 	}
 }
 
@@ -71,7 +76,8 @@ func (frame *Frame) GetLatency(agent world.AgentIndex) time.Duration {
 
 // Trace holds every frame of a run, at 17 bytes per agent step and 56 per CallEffects.
 type Trace struct {
-	Rules               world.Rules
+	Rules world.Rules
+	// AgentCount bounds the indexes. With births, it exceeds the number of agents at any step.
 	AgentCount          int
 	FirstStep, LastStep world.Step
 	// Frames[i] describes step FirstStep + i.
@@ -135,6 +141,8 @@ type Recorder struct {
 	attributes []world.Attributes
 	totalBytes int
 	meter      sizeMeter
+	// lives is nil unless the run has births.
+	lives *lifeTable
 }
 
 // NewRecorder returns a recorder for a history whose initial records have step firstStep.
@@ -150,13 +158,26 @@ func NewRecorder(rules world.Rules, firstStep world.Step, agentCount int) *Recor
 // value that is stored as a delta must not be resolved, or it counts with its full size.
 func (recorder *Recorder) AddRecord(record *world.Record) error {
 	trace := &recorder.trace
+	if record.ID != nil {
+		return recorder.addRecordByID(*record)
+	}
 	if record.AgentStep != recorder.expected {
 		return fmt.Errorf("expected record %+v, got %+v", recorder.expected, record.AgentStep)
 	}
 	if record.Agent == 0 {
 		recorder.frame = newFrame(record.Step, trace.AgentCount)
 	}
-	frame := recorder.frame
+	recorder.fillFrame(record)
+	recorder.expected.Agent++
+	if int(recorder.expected.Agent) == trace.AgentCount {
+		recorder.expected = world.AgentStep{Step: record.Step + 1}
+		recorder.finishFrame()
+	}
+	return nil
+}
+
+func (recorder *Recorder) fillFrame(record *world.Record) {
+	trace, frame := &recorder.trace, recorder.frame
 	frame.Positions[record.Agent], frame.PublicSteps[record.Agent] = record.Position, record.Public.Step
 	frame.LatencyMicroseconds[record.Agent] = uint32(min(record.Latency.Microseconds(), math.MaxUint32))
 	period := &recorder.periods[record.Agent]
@@ -167,17 +188,15 @@ func (recorder *Recorder) AddRecord(record *world.Record) error {
 	*period, period.Path = record.Idle, nil
 	trace.tokens.addRecord(record, int(record.Step-trace.FirstStep), trace.AgentCount)
 	recorder.totalBytes += recorder.meter.measureRecord(*record)
+}
 
-	recorder.expected.Agent++
-	if int(recorder.expected.Agent) == trace.AgentCount {
-		recorder.expected = world.AgentStep{Step: record.Step + 1}
-		trace.Frames, trace.LastStep = append(trace.Frames, frame), record.Step
-		if len(trace.Frames) == 1 {
-			trace.InitialBytes = int64(recorder.totalBytes)
-		}
-		trace.MeanRecordBytes = float64(recorder.totalBytes) / float64(len(trace.Frames)*trace.AgentCount)
+func (recorder *Recorder) finishFrame() {
+	trace := &recorder.trace
+	trace.Frames, trace.LastStep = append(trace.Frames, recorder.frame), recorder.frame.Step
+	if len(trace.Frames) == 1 {
+		trace.InitialBytes = int64(recorder.totalBytes)
 	}
-	return nil
+	trace.MeanRecordBytes = float64(recorder.totalBytes) / float64(len(trace.Frames)*trace.AgentCount)
 }
 
 func (recorder *Recorder) addEffects(record *world.Record) {
@@ -185,11 +204,15 @@ func (recorder *Recorder) addEffects(record *world.Record) {
 		recorder.attributes[record.Agent] = bytes.Clone(record.Attributes)
 	}
 	effects := CallEffects{Agent: record.Agent, Attributes: recorder.attributes[record.Agent]}
-	for recipient := range record.Send.All() {
-		effects.Send = effects.Send.AppendMessage(recipient, nil)
-	}
+	effects.Send = record.Send.OmitBodies()
 	recorder.frame.addEffects(effects)
 }
 
-// GetTrace returns the trace of the steps that are complete so far.
-func (recorder *Recorder) GetTrace() *Trace { return &recorder.trace }
+// GetTrace returns the trace of the steps that are complete so far. With births, it takes the last step as complete.
+func (recorder *Recorder) GetTrace() *Trace {
+	if recorder.lives != nil && recorder.frame != nil {
+		recorder.finishPopulation()
+		recorder.padFrames()
+	}
+	return &recorder.trace
+}

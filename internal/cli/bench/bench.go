@@ -65,6 +65,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		progressTracker: baseline.NewProgressTracker(int(spec.AgentCount)),
 		slots:           newSlotTracker(config.SlotCount, int(spec.AgentCount)*int(spec.Steps)),
 	}
+	if spec.HasBirths() {
+		report.progressTracker, config.MeasureDispatch = baseline.NewProgressTracker(0), false
+	}
 	if report.Backend.HasGPU() {
 		report.Notice = backend.GPUNotice
 	}

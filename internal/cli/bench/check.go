@@ -30,6 +30,9 @@ func visitCheckedRecords(ctx context.Context, config Config, visit func(*world.R
 	if err != nil {
 		return err
 	}
+	if config.Scenario.Spec.HasBirths() {
+		return checkPopulation(ctx, config, reference, visit)
+	}
 	agents, lastStep := config.Scenario.Agents, world.Step(config.Scenario.Spec.Steps)
 	ids := lockstep.ListIDs(agents)
 	verifier := lockstep.NewVerifier(reference, ids)
@@ -59,6 +62,29 @@ func visitCheckedRecords(ctx context.Context, config Config, visit func(*world.R
 	return verifier.Finish(lastStep)
 }
 
+// checkPopulation is visitCheckedRecords for a run with births. Step 1 is checked against the scenario's agents.
+func checkPopulation(ctx context.Context, config Config, reference lockstep.Config, visit func(*world.Record)) error {
+	status, err := config.Target.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	verifier := lockstep.NewPopulationVerifier(reference)
+	for _, record := range lockstep.BuildInitialRecords(0, config.Scenario.Agents) {
+		if err := verifier.AddRecord(ctx, &record); err != nil {
+			return err
+		}
+	}
+	selection := api.Selection{FirstStep: 1, LastStep: status.MaxStep}
+	err = config.Target.ScanRecords(ctx, selection, func(record *world.Record) error {
+		visit(record)
+		return verifier.AddRecord(ctx, record)
+	})
+	if err != nil {
+		return err
+	}
+	return verifier.Finish(ctx, world.Step(config.Scenario.Spec.Steps))
+}
+
 // measureScans times CheckRecords, an export and a verification.
 func measureScans(ctx context.Context, config Config, report *Report) error {
 	startTime := time.Now()
@@ -74,7 +100,7 @@ func measureScans(ctx context.Context, config Config, report *Report) error {
 		return fmt.Errorf("%d records are idle, but the run status has idle_steps %d",
 			idleStepCount, report.IdleStepCount)
 	}
-	report.CheckedRecordCount = int64(report.AgentCount * (report.StepCount + 1))
+	report.CheckedRecordCount = report.countAgentSteps() + int64(max(report.AgentCount, report.IDCount))
 	report.CheckSeconds = time.Since(startTime).Seconds()
 	report.SlotTime, report.CallLatency = report.slots.computeSlotTime(), summarizeSamples(report.slots.latencies)
 	reference, err := stub.NewReference(config.RunName, config.Scenario.Spec)
@@ -83,7 +109,7 @@ func measureScans(ctx context.Context, config Config, report *Report) error {
 	}
 	reference.Model = nil
 	lastStep, err := measureExport(ctx, config, report)
-	if err != nil {
+	if err != nil || config.Scenario.Spec.HasBirths() {
 		return err
 	}
 	return measureVerification(ctx, config, reference, lastStep, report)
@@ -98,6 +124,7 @@ func measureExport(ctx context.Context, config Config, report *Report) (lastStep
 		return 0, err
 	}
 	var exportedBytes byteCounter
+	var recordCount float64
 	writer := export.NewJSONLinesWriter(&exportedBytes, lockstep.ListIDs(config.Scenario.Agents), fields)
 	selection, startTime := api.Selection{LastStep: world.Step(report.StepCount)}, time.Now()
 	err = config.Target.ScanRecords(ctx, selection, func(record *world.Record) error {
@@ -105,13 +132,13 @@ func measureExport(ctx context.Context, config Config, report *Report) (lastStep
 			return errPrefixComplete
 		}
 		lastStep = record.Step
+		recordCount++
 		return writer.WriteRecord(record)
 	})
 	if err != nil && !errors.Is(err, errPrefixComplete) {
 		return 0, err
 	}
 	err = writer.Finish()
-	recordCount := float64(report.AgentCount) * float64(lastStep+1)
 	report.ExportRecordsPerSecond = recordCount / time.Since(startTime).Seconds()
 	report.RecordBytes = float64(exportedBytes) / recordCount
 	return lastStep, err

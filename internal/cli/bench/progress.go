@@ -102,7 +102,10 @@ func waitForCompletion(ctx context.Context, target Target, report *Report, minSt
 		}
 		if status.State == api.StateCompleted {
 			report.WallSeconds, report.IdleStepCount = tracker.sampleSeconds, status.IdleSteps
-			report.StepsPerSecond = float64(tracker.totalSteps) / tracker.sampleSeconds
+			if status.HasBirths() {
+				report.IDCount, report.SavedStepCount = status.AgentCount, status.SavedSteps
+			}
+			report.StepsPerSecond = float64(report.countAgentSteps()) / tracker.sampleSeconds
 			return nil
 		}
 		if status.State != api.StateRunning {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -19,9 +20,12 @@ import (
 // Report holds the results of a run whose every record equals the reference.
 type Report struct {
 	AgentCount int `json:"agents"`
-	StepCount  int `json:"steps"`
-	SlotCount  int `json:"slots"`
-	MaxSkew    int `json:"max_skew"`
+	// These two are set only for a run with births.
+	IDCount        int   `json:"ids,omitzero"`
+	SavedStepCount int64 `json:"saved_steps,omitzero"`
+	StepCount      int   `json:"steps"`
+	SlotCount      int   `json:"slots"`
+	MaxSkew        int   `json:"max_skew"`
 	stub.Options
 	// Notice is backend.GPUNotice on a GPU backend.
 	Notice           string  `json:"notice,omitzero"`
@@ -90,7 +94,12 @@ type Report struct {
 
 // countRequiredCalls returns the number of agent steps that are not idle.
 func (report *Report) countRequiredCalls() int64 {
-	return int64(report.AgentCount*report.StepCount) - report.IdleStepCount
+	return report.countAgentSteps() - report.IdleStepCount
+}
+
+// countAgentSteps returns the calls and the idle steps. With births, it is an estimate until the run is complete.
+func (report *Report) countAgentSteps() int64 {
+	return cmp.Or(report.SavedStepCount, int64(report.AgentCount*report.StepCount))
 }
 
 // hasBaselines is false if nothing but outstep takes time, or if the baselines need a trace that is too large.
@@ -185,12 +194,17 @@ func (report *Report) WriteText(output io.Writer) error {
 			writeRow("cache hits", "%.1f%%", 100*report.GetHitShare())
 		}
 		writeRow("share of attainable rate", "%.1f%%; %s", 100*report.AttainedShare, report.FormatWindowShares())
-		writeRow("snapshot lag", "mean %.1f steps, max %.1f; at most %.1f s between snapshots",
-			report.MeanSnapshotLag, report.MaxSnapshotLag, report.MaxSnapshotInterval)
+		if report.IDCount == 0 {
+			writeRow("snapshot lag", "mean %.1f steps, max %.1f; at most %.1f s between snapshots",
+				report.MeanSnapshotLag, report.MaxSnapshotLag, report.MaxSnapshotInterval)
+		}
+	}
+	if report.IDCount > 0 {
+		writeRow("population", "%d ids, %d agent steps", report.IDCount, report.SavedStepCount)
 	}
 	if report.IdleStepCount > 0 {
 		writeRow("idle steps", "%d (%.1f%%)",
-			report.IdleStepCount, 100*float64(report.IdleStepCount)/float64(report.AgentCount*report.StepCount))
+			report.IdleStepCount, 100*float64(report.IdleStepCount)/float64(report.countAgentSteps()))
 	}
 	writeRow("model calls", "%d; %d duplicates (%.2f%%), %d canceled", report.CallCount, report.DuplicateCallCount,
 		100*float64(report.DuplicateCallCount)/float64(report.countRequiredCalls()), report.CanceledCallCount)
@@ -200,7 +214,7 @@ func (report *Report) WriteText(output io.Writer) error {
 	}
 	for _, usage := range report.Resources {
 		writeRow(usage.Role+" processes", "%d; CPU %.1f µs/step, %.2f cores, busiest %.2f; largest peak memory %s",
-			usage.ProcessCount, 1e6*usage.CPUSeconds/float64(report.AgentCount*report.StepCount),
+			usage.ProcessCount, 1e6*usage.CPUSeconds/float64(report.countAgentSteps()),
 			usage.CPUSeconds/report.WallSeconds, usage.MaxCPUSeconds/report.WallSeconds,
 			humanize.IBytes(usage.MaxResidentBytes))
 	}
@@ -209,7 +223,9 @@ func (report *Report) WriteText(output io.Writer) error {
 	writeDistribution("point read", report.ReadLatency)
 	writeDistribution("snapshot", report.SnapshotLatency)
 	writeRow("export", "%.0f records/s", report.ExportRecordsPerSecond)
-	writeRow("verify", "%.0f records/s", report.VerifyRecordsPerSecond)
+	if report.IDCount == 0 {
+		writeRow("verify", "%.0f records/s", report.VerifyRecordsPerSecond)
+	}
 	writeRow("reference check", "all %d records equal lockstep (%.1f s)",
 		report.CheckedRecordCount, report.CheckSeconds)
 	return table.Flush()

@@ -15,9 +15,11 @@ func (document *document) completeCity() {
 	}
 }
 
-// validateCity refuses a city whose responses would be invalid in the run.
+// validateCity refuses a city or a population whose responses would be invalid in the run.
 func (document *document) validateCity(spec *pb.RunSpec) error {
 	switch city := &document.Model.Stub.City; {
+	case document.Model.Stub.Population != (town.Population{}) && !spec.HasBirths():
+		return settings.NewKeyError("model.stub.population", "needs max_agents")
 	case *city == town.City{}:
 		return nil
 	case document.From == nil && city.AgentCount != document.Agents.Generate.Count:

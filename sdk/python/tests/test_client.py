@@ -1,4 +1,5 @@
 import asyncio
+import importlib
 import os
 import subprocess
 import sys
@@ -156,3 +157,17 @@ def test_the_cluster_ends_with_its_python_process(tmp_path):
             return outstep.start_local(tmp_path).close()
         except outstep.OutstepError:
             assert time.monotonic() < deadline
+
+
+def test_wolf_sheep_example_equals_its_loop(cluster, monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[3] / "examples/python")
+    example = importlib.import_module("wolf_sheep")
+    for name, value in {"TIME_SCALE": 0, "SIZE": 12, "TICK_COUNT": 10}.items():
+        monkeypatch.setattr(example, name, value)
+
+    def sort_history(history):
+        return [sorted(animals, key=lambda animal: animal["name"]) for animals in history]
+
+    expected = sort_history(asyncio.run(example.run_loop()))
+    assert any("." in animal["name"] for animal in expected[-1])
+    assert sort_history(example.run_on_outstep(cluster)) == expected

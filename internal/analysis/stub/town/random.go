@@ -29,6 +29,7 @@ const (
 	labelFollows
 	labelMessage
 	labelThreshold
+	labelPopulation
 )
 
 // derive returns the child at index, by the SplitMix64 output function.

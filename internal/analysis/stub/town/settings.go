@@ -37,11 +37,12 @@ type Settings struct {
 	// IdleShare is the share of steps that only continue a walk and take IdleLatency.
 	IdleShare float64 `json:"idle_share,omitzero"`
 	// UnpredictableShare is the share of the other steps that change public.
-	UnpredictableShare float64   `json:"unpredictable_share,omitzero"`
-	Gathering          Gathering `json:"gathering,omitzero"`
-	Routine            Routine   `json:"routine,omitzero"`
-	Sleep              Sleep     `json:"sleep,omitzero"`
-	City               City      `json:"city,omitzero"`
+	UnpredictableShare float64    `json:"unpredictable_share,omitzero"`
+	Gathering          Gathering  `json:"gathering,omitzero"`
+	Routine            Routine    `json:"routine,omitzero"`
+	Sleep              Sleep      `json:"sleep,omitzero"`
+	City               City       `json:"city,omitzero"`
+	Population         Population `json:"population,omitzero"`
 }
 
 // Routine gives agents a day of sleep, walks, work and conversation, most of which they declare idle.
@@ -112,6 +113,8 @@ func (settings Settings) Validate() (key string, err error) {
 		{"city.transient_steps", float64(city.TransientSteps), 0, world.MaxStep},
 		{"city.mean_follows", city.MeanFollowCount, 0, world.MaxFollowCount},
 		{"city.refollow_share", city.RefollowShare, 0, 1},
+		{"population.birth_share", settings.Population.BirthShare, 0, 1},
+		{"population.removal_share", settings.Population.RemovalShare, 0, 1},
 	} {
 		if isInRange := field.minimum <= field.value && field.value <= field.maximum; !isInRange {
 			return field.key, fmt.Errorf("must be from %.0f to %.0f, got %.16g",

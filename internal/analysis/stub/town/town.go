@@ -53,7 +53,7 @@ func (town *Town) DeclaresIdleSteps() bool {
 // Resident identifies an agent of a run with a given seed.
 type Resident struct {
 	seedKey, nameKey, key randomKey
-	// number is the decimal suffix of the id, or world.MaxAgentCount without one.
+	// number is the decimal suffix of the id, or world.MaxAgentCount for a child or without one.
 	number int
 	// avoidsVenues is the reaction to the totals of one request.
 	avoidsVenues bool
@@ -62,7 +62,7 @@ type Resident struct {
 // NewResident accepts any id.
 func NewResident(seed uint64, id string) Resident {
 	number, err := strconv.Atoi(id[len(strings.TrimRight(id, "0123456789")):])
-	if err != nil {
+	if _, isChild := world.ParseChildID(id); err != nil || isChild {
 		number = world.MaxAgentCount
 	}
 	seedKey := randomKey(seed).derive(0)
@@ -156,6 +156,9 @@ type Response struct {
 	// MessageBody is sent to each of Remote.Recipients.
 	MessageBody []byte
 	hasCounters bool
+	// Child is nil unless the response spawns one. It has no id.
+	Child     *world.Agent
+	IsRemoved bool
 }
 
 // ComputeResponse returns the agent's next state. Output is always the digest of the input.
@@ -187,6 +190,9 @@ func (town *Town) ComputeResponse(input Input) Response {
 	} else if town.settings.Private == PrivateChanging && !town.isIdle(input.Resident, input.Step) {
 		response.Private = town.formatPrivate(randomKey(input.Digest))
 	}
+	if town.HasBirths() {
+		town.applyPopulation(&response, &input)
+	}
 	return response
 }
 
@@ -210,6 +216,7 @@ func (response Response) AppendJSON(buffer []byte) []byte {
 	if response.Idle.IsDeclared() {
 		buffer = appendIdlePeriod(append(buffer, `,"idle":`...), response.Idle, response.Position)
 	}
+	buffer = response.appendPopulationMembers(buffer)
 	return append(append(append(buffer, `,"output":`...), response.Output...), '}')
 }
 
