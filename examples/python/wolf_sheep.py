@@ -11,7 +11,7 @@ from random import Random
 from typing import Any
 
 import outstep
-from outstep_service import Request, Response
+from outstep_service import Request
 
 # A call takes about TIME_SCALE seconds. It changes no response.
 TIME_SCALE = float(os.environ.get("TIME_SCALE", "0.1"))
@@ -54,7 +54,7 @@ async def choose_move(animal: Animal, tick: int, animals: list[Animal], grass: G
 
 
 def resolve_tick(animals: list[Animal], grass: Grass, tick: int) -> list[Animal]:
-    """Return the survivors and newborns, and update grass. Each cell's result depends only on it."""
+    """Return the survivors and newborns, and update grass. Cells are independent."""
     ranked = sorted(animals, key=lambda animal: Random(f"{SEED} {animal['name']} {tick}").random())
     counts = Counter((tuple(animal["cell"]), animal["kind"]) for animal in animals)
     ranks: Counter[tuple[tuple[int, int], str]] = Counter()
@@ -86,7 +86,7 @@ async def run_loop() -> list[list[Animal]]:
     return history
 
 
-async def step(request: Request) -> Response:
+async def step(request: Request) -> Any:
     """Resolve the previous tick in the five visible cells, as each neighbor does, and then move."""
     own, tick = request["agent"]["public"], request["step"]
     visible = [own, *(other["public"] for other in request["neighbors"] if other["public"])]
@@ -99,10 +99,10 @@ async def step(request: Request) -> Response:
     family = [one for one in animals if one["name"] in (own["name"], f"{own['name']}.{tick - 1}")]
     moved = await asyncio.gather(*(choose_move(one, tick, animals, grass) for one in family))
     states = [build_state(one) for one in moved]
-    return {**states[0], "spawn": states[1:]} if states else {"public": None, "remove": True}
+    return states[0] | {"spawn": states[1:]} if states else {"public": None, "remove": True}
 
 
-def build_state(item: dict[str, Any]) -> Any:
+def build_state(item: dict[str, Any]) -> dict[str, Any]:
     return {"x": item["cell"][0], "y": item["cell"][1], "public": item}
 
 

@@ -33,7 +33,8 @@ func TestReuseCopiesBirthsAndRemovals(t *testing.T) {
 			origin.runCommand("wait")
 			exportFork := func(from string) (exported string, callCount int64) {
 				previousCount := town.callCount.Load()
-				fork := origin.cluster.submitRun(t, town.writeFork(t, fmt.Sprintf("run: %s, step: 5%s", origin.id, from)))
+				path := town.writeFork(t, fmt.Sprintf("run: %s, step: 5%s", origin.id, from))
+				fork := origin.cluster.submitRun(t, path)
 				exported, callCount = fork.waitAndExport(), town.callCount.Load()-previousCount
 				fork.runCommand("verify")
 				return reusedFromPattern.ReplaceAllString(exported, ""), callCount
@@ -82,7 +83,8 @@ func TestForkThatAddsBirthsReusesAnOriginWithoutThem(t *testing.T) {
 	t.Parallel()
 	model := startModel(t, func(call *call) {
 		other := map[string]string{"ada": "bo", "bo": "ada"}[call.Agent.ID]
-		call.sendResponse(http.StatusOK, fmt.Sprintf(`{"follows":[%q],"send":[{"to":%[1]q,"body":%d}]}`, other, call.Step))
+		call.sendResponse(http.StatusOK,
+			fmt.Sprintf(`{"follows":[%q],"send":[{"to":%[1]q,"body":%d}]}`, other, call.Step))
 	})
 	path := model.writeScenario(t, 8, `{"id":"ada","x":0,"y":0}`, `{"id":"bo","x":99,"y":0}`)
 	path = editScenario(t, path, "radius: 10", "radius: 10\nlookahead: 2")

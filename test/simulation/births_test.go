@@ -38,13 +38,21 @@ var plantedBirthBugs = []plantedBug{
 		"births: dropped message to a child whose feed lags", "schedule/coordinator/births.go",
 		"return !board.MayBeUnborn(envelope.To)", "return true", "(wrong inbox|missed wake|wrong input)",
 	},
-	{
-		"births: names that a recheck does not judge again", "worker/calltable/recheck.go",
-		"recheck.Description, len(call.namedChildren) > 0, nil", "recheck.Description, call.isUndecided, nil",
-		"invalid name",
-	},
-	{
-		"births: name of a birth that the coordinator has not used", "schedule/dispatch/undecided.go",
-		"!isKnown && run.board.MayBeUnborn([]byte(id))", "!isKnown && false", "",
-	},
+}
+
+// These two need the rollback of one birth just after a response, which few seeds reach.
+func TestPlantedBugsInNamesAreCaught(t *testing.T) {
+	t.Parallel()
+	requireBugsFailTheirTests(t, "", "outstep/internal/", []scriptedBug{
+		{
+			"names that a recheck does not judge again", "worker/calltable/recheck.go",
+			"recheck.Description, len(call.namedChildren) > 0, nil", "recheck.Description, call.isUndecided, nil",
+			"worker/calltable", "TestNameIsJudgedAgainInANewGeneration",
+		},
+		{
+			"name of a birth that the coordinator has not used", "schedule/dispatch/undecided.go",
+			"!isKnown && run.board.MayBeUnborn([]byte(id))", "!isKnown && false",
+			"schedule/dispatch", "TestUndecidedResultIsConfirmedOnceTheScoreboardHasTheBirthOrItsStep",
+		},
+	})
 }

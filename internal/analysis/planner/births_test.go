@@ -8,7 +8,7 @@ import (
 	"outstep/internal/analysis/workload"
 )
 
-// The scoreboard derives each wake and wait by itself, so it makes exactly the trace's calls only if the replay is right.
+// The scoreboard derives each wake and wait by itself, so only a right replay makes exactly the trace's calls.
 func TestPlanOfATownWithBirthsMakesTheCallsOfLockstep(t *testing.T) {
 	common := []string{"max_agents=100000", "max_skew=6", "agents.generate.count=60", "steps=40"}
 	for name, overrides := range map[string][]string{

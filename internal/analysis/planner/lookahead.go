@@ -24,9 +24,9 @@ type LookaheadForecast struct {
 // compareLookaheads generates the stub town anew for each of options.Lookaheads. A pilot's steps are fixed, so for
 // it only the limit on the skew varies, and values above its own lookahead are left out.
 func compareLookaheads(ctx context.Context, trace *workload.Trace, options Options) ([]LookaheadForecast, error) {
-	forecasts := []LookaheadForecast{}
+	forecasts, isGenerated := []LookaheadForecast{}, !options.IsRecorded && !trace.HasBirths()
 	for _, lookahead := range options.Lookaheads {
-		if own := int(trace.Rules.Lookahead); !options.IsRecorded && !trace.HasBirths() || own == 0 || lookahead <= own {
+		if own := int(trace.Rules.Lookahead); isGenerated || own == 0 || lookahead <= own {
 			forecasts = append(forecasts, LookaheadForecast{Lookahead: lookahead})
 		}
 	}
@@ -39,7 +39,7 @@ func compareLookaheads(ctx context.Context, trace *workload.Trace, options Optio
 			forecast, config := &forecasts[index], options.Config
 			variant := trace.BuildVariant(world.Step(forecast.Lookahead))
 			config.SlotCount = slices.Max(options.SlotCounts)
-			if !options.IsRecorded && !trace.HasBirths() {
+			if isGenerated {
 				config.GetLatency = variant.GetLatency
 			}
 			outcome, err := Simulate(ctx, variant, config)

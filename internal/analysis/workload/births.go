@@ -174,7 +174,8 @@ func (frame *Frame) BuildGrid(rules world.Rules, attributes []world.Attributes) 
 	if frame.population == nil {
 		return grid.WithAttributes(attributes)
 	}
-	resolved, absentAttributes := make([]world.Attributes, len(frame.Kinds)), world.EncodeAttributes([]byte{0}, nil, nil)
+	resolved := make([]world.Attributes, len(frame.Kinds))
+	absentAttributes := world.EncodeAttributes([]byte{0}, nil, nil)
 	copy(resolved, attributes)
 	for agent, kind := range frame.Kinds {
 		room, follows, _ := resolved[agent].Split()
@@ -232,7 +233,8 @@ func (generator *Generator) recordPopulation() *Trace {
 	for step := firstStep; ; step++ {
 		for _, record := range population.GetRecords() {
 			if step > firstStep && !record.IsSpan() && !record.IsBirth() {
-				record.Latency = generator.town.GetLatency(town.NewResident(spec.GetSeed(), string(record.ID)), step, 0, 0)
+				resident := town.NewResident(spec.GetSeed(), string(record.ID))
+				record.Latency = generator.town.GetLatency(resident, step, 0, 0)
 			}
 			_ = recorder.AddRecord(&record) // The reference's records are in order.
 		}

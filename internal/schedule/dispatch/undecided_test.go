@@ -16,7 +16,8 @@ func (fixture *fixture) addUndecidedResult(model *pb.Model) (run *Run, start Sta
 	spec, _ := buildRow(2, 1000, model)
 	spec.MaxAgents = 10
 	states := []world.State{{Public: &world.Value{}}, {Position: world.Position{X: 1000}, Public: &world.Value{}}}
-	board := scoreboard.New(scoreboard.Config{Rules: spec.GetRules(), LastStep: 1000, IDs: []string{"ada", "bo"}}, states)
+	config := scoreboard.Config{Rules: spec.GetRules(), LastStep: 1000, IDs: []string{"ada", "bo"}}
+	board := scoreboard.New(config, states)
 	board.Advance(0, states[0])
 	run = startRun(fixture.Dispatcher, spec, board)
 	// Step 1 of bo comes first, and waits for its retry while step 2 of ada runs.

@@ -66,9 +66,9 @@ func (window *window) compareInputs(
 		if originAgent == noAgent {
 			return false
 		}
-		saved := frame.states[originAgent]
+		saved, id := frame.states[originAgent], window.getID(frame, originAgent)
 		return saved.public != nil && saved.position == state.Position &&
-			acceptPair(valuePair{agent, originAgent, window.getID(frame, originAgent), false, state.Public, saved.public})
+			acceptPair(valuePair{agent, originAgent, id, false, state.Public, saved.public})
 	}
 	id := window.getID(frame, found.agent)
 	if !acceptState(lookup.Agent, found.agent, lookup.State) ||
