@@ -1333,8 +1333,10 @@ type Roster struct {
 	StandbyRuns []*Run `protobuf:"bytes,2,rep,name=standby_runs,json=standbyRuns,proto3" json:"standby_runs,omitempty"`
 	// The latest Run.control_request_ids of deleted runs, oldest first, each XORed with the XXH64 of the run's name.
 	DeletedRequestKeys []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted_request_keys,json=deletedRequestKeys,proto3" json:"deleted_request_keys,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The lists that the ledgers of the active runs refer to.
+	WorkerLists   []*WorkerList `protobuf:"bytes,90,rep,name=worker_lists,json=workerLists,proto3" json:"worker_lists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -1384,6 +1386,13 @@ func (x *Roster) GetStandbyRuns() []*Run {
 func (x *Roster) GetDeletedRequestKeys() []uint64 {
 	if x != nil {
 		return x.DeletedRequestKeys
+	}
+	return nil
+}
+
+func (x *Roster) GetWorkerLists() []*WorkerList {
+	if x != nil {
+		return x.WorkerLists
 	}
 	return nil
 }
@@ -1507,12 +1516,13 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\x12first_unsaved_step\x18\x04 \x01(\x05R\x10firstUnsavedStep\"a\n" +
 	"\aLineage\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.outstep.v1.GenerationR\vgenerations\x12\x1c\n" +
-	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\x8d\x01\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xc8\x01\n" +
 	"\x06Roster\x12\x1d\n" +
 	"\n" +
 	"worker_ids\x18\x01 \x03(\x06R\tworkerIds\x122\n" +
 	"\fstandby_runs\x18\x02 \x03(\v2\x0f.outstep.v1.RunR\vstandbyRuns\x120\n" +
-	"\x14deleted_request_keys\x18\x03 \x03(\x06R\x12deletedRequestKeysB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x14deleted_request_keys\x18\x03 \x03(\x06R\x12deletedRequestKeys\x129\n" +
+	"\fworker_lists\x18Z \x03(\v2\x16.outstep.v1.WorkerListR\vworkerListsB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_command_proto_rawDescOnce sync.Once
@@ -1549,6 +1559,7 @@ var file_outstep_v1_command_proto_goTypes = []any{
 	(*Token)(nil),         // 18: outstep.v1.Token
 	(*Ledger)(nil),        // 19: outstep.v1.Ledger
 	(*Message)(nil),       // 20: outstep.v1.Message
+	(*WorkerList)(nil),    // 21: outstep.v1.WorkerList
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
 	3,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
@@ -1576,11 +1587,12 @@ var file_outstep_v1_command_proto_depIdxs = []int32{
 	13, // 22: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
 	12, // 23: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
 	16, // 24: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 25: outstep.v1.Roster.worker_lists:type_name -> outstep.v1.WorkerList
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }

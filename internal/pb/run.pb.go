@@ -682,7 +682,13 @@ type Ledger struct {
 	Calls int64 `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`
 	// Further calls that may be assigned, only to the listed workers.
 	ReservedCalls int64 `protobuf:"varint,3,opt,name=reserved_calls,json=reservedCalls,proto3" json:"reserved_calls,omitempty"`
-	// Parallel lists: each worker's latest session, and the value of its Announcement.call_counts that calls includes.
+	// The id of one of Roster.worker_lists, or 0 if no worker's count of calls can change.
+	WorkerListId uint64 `protobuf:"fixed64,90,opt,name=worker_list_id,json=workerListId,proto3" json:"worker_list_id,omitempty"`
+	// That list. It is set only in a coordinator's memory.
+	WorkerList *WorkerList `protobuf:"bytes,91,opt,name=worker_list,json=workerList,proto3" json:"worker_list,omitempty"`
+	// Element i is the sum of Announcement.call_counts that calls includes, for the listed workers whose id is i mod 64.
+	AccountSums []int64 `protobuf:"zigzag64,92,rep,packed,name=account_sums,json=accountSums,proto3" json:"account_sums,omitempty"`
+	// Only earlier releases wrote these three, which are ignored.
 	WorkerIds            []uint64 `protobuf:"fixed64,4,rep,packed,name=worker_ids,json=workerIds,proto3" json:"worker_ids,omitempty"`
 	WorkerSessionNumbers []uint64 `protobuf:"varint,9,rep,packed,name=worker_session_numbers,json=workerSessionNumbers,proto3" json:"worker_session_numbers,omitempty"`
 	WorkerCalls          []int64  `protobuf:"varint,5,rep,packed,name=worker_calls,json=workerCalls,proto3" json:"worker_calls,omitempty"`
@@ -755,6 +761,27 @@ func (x *Ledger) GetReservedCalls() int64 {
 		return x.ReservedCalls
 	}
 	return 0
+}
+
+func (x *Ledger) GetWorkerListId() uint64 {
+	if x != nil {
+		return x.WorkerListId
+	}
+	return 0
+}
+
+func (x *Ledger) GetWorkerList() *WorkerList {
+	if x != nil {
+		return x.WorkerList
+	}
+	return nil
+}
+
+func (x *Ledger) GetAccountSums() []int64 {
+	if x != nil {
+		return x.AccountSums
+	}
+	return nil
 }
 
 func (x *Ledger) GetWorkerIds() []uint64 {
@@ -834,6 +861,68 @@ func (x *Ledger) GetKeptInput() *KeptInput {
 	return nil
 }
 
+// WorkerList has the workers whose counts of calls may change, in ascending order, and the latest session of each.
+type WorkerList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the other fields.
+	Id             uint64   `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	WorkerIds      []uint64 `protobuf:"fixed64,2,rep,packed,name=worker_ids,json=workerIds,proto3" json:"worker_ids,omitempty"`
+	SessionNumbers []uint64 `protobuf:"varint,3,rep,packed,name=session_numbers,json=sessionNumbers,proto3" json:"session_numbers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WorkerList) Reset() {
+	*x = WorkerList{}
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerList) ProtoMessage() {}
+
+func (x *WorkerList) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerList.ProtoReflect.Descriptor instead.
+func (*WorkerList) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WorkerList) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WorkerList) GetWorkerIds() []uint64 {
+	if x != nil {
+		return x.WorkerIds
+	}
+	return nil
+}
+
+func (x *WorkerList) GetSessionNumbers() []uint64 {
+	if x != nil {
+		return x.SessionNumbers
+	}
+	return nil
+}
+
 // KeyVariant is the Task.key_variant of a step's next attempt.
 type KeyVariant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -846,7 +935,7 @@ type KeyVariant struct {
 
 func (x *KeyVariant) Reset() {
 	*x = KeyVariant{}
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +947,7 @@ func (x *KeyVariant) String() string {
 func (*KeyVariant) ProtoMessage() {}
 
 func (x *KeyVariant) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +960,7 @@ func (x *KeyVariant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVariant.ProtoReflect.Descriptor instead.
 func (*KeyVariant) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyVariant) GetAgent() int32 {
@@ -916,7 +1005,7 @@ type EndpointLimits struct {
 
 func (x *EndpointLimits) Reset() {
 	*x = EndpointLimits{}
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1017,7 @@ func (x *EndpointLimits) String() string {
 func (*EndpointLimits) ProtoMessage() {}
 
 func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1030,7 @@ func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointLimits.ProtoReflect.Descriptor instead.
 func (*EndpointLimits) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EndpointLimits) GetWindow() float32 {
@@ -1018,7 +1107,7 @@ type CostSample struct {
 
 func (x *CostSample) Reset() {
 	*x = CostSample{}
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1119,7 @@ func (x *CostSample) String() string {
 func (*CostSample) ProtoMessage() {}
 
 func (x *CostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1132,7 @@ func (x *CostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostSample.ProtoReflect.Descriptor instead.
 func (*CostSample) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CostSample) GetTotal() float64 {
@@ -1117,7 +1206,7 @@ type ReportedCosts struct {
 
 func (x *ReportedCosts) Reset() {
 	*x = ReportedCosts{}
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1218,7 @@ func (x *ReportedCosts) String() string {
 func (*ReportedCosts) ProtoMessage() {}
 
 func (x *ReportedCosts) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1231,7 @@ func (x *ReportedCosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedCosts.ProtoReflect.Descriptor instead.
 func (*ReportedCosts) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportedCosts) GetTotal() float64 {
@@ -1190,7 +1279,7 @@ type ModelChange struct {
 
 func (x *ModelChange) Reset() {
 	*x = ModelChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1291,7 @@ func (x *ModelChange) String() string {
 func (*ModelChange) ProtoMessage() {}
 
 func (x *ModelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1304,7 @@ func (x *ModelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelChange.ProtoReflect.Descriptor instead.
 func (*ModelChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ModelChange) GetMinStep() int32 {
@@ -1319,7 +1408,7 @@ type RunSpec struct {
 
 func (x *RunSpec) Reset() {
 	*x = RunSpec{}
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1420,7 @@ func (x *RunSpec) String() string {
 func (*RunSpec) ProtoMessage() {}
 
 func (x *RunSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1433,7 @@ func (x *RunSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSpec.ProtoReflect.Descriptor instead.
 func (*RunSpec) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunSpec) GetSeed() uint64 {
@@ -1527,7 +1616,7 @@ type ForkOrigin struct {
 
 func (x *ForkOrigin) Reset() {
 	*x = ForkOrigin{}
-	mi := &file_outstep_v1_run_proto_msgTypes[11]
+	mi := &file_outstep_v1_run_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1628,7 @@ func (x *ForkOrigin) String() string {
 func (*ForkOrigin) ProtoMessage() {}
 
 func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[11]
+	mi := &file_outstep_v1_run_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1641,7 @@ func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkOrigin.ProtoReflect.Descriptor instead.
 func (*ForkOrigin) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForkOrigin) GetRun() string {
@@ -1614,7 +1703,7 @@ type WakeTest struct {
 
 func (x *WakeTest) Reset() {
 	*x = WakeTest{}
-	mi := &file_outstep_v1_run_proto_msgTypes[12]
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1715,7 @@ func (x *WakeTest) String() string {
 func (*WakeTest) ProtoMessage() {}
 
 func (x *WakeTest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[12]
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1728,7 @@ func (x *WakeTest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeTest.ProtoReflect.Descriptor instead.
 func (*WakeTest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WakeTest) GetRun() string {
@@ -1681,7 +1770,7 @@ type ParamChange struct {
 
 func (x *ParamChange) Reset() {
 	*x = ParamChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	mi := &file_outstep_v1_run_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1782,7 @@ func (x *ParamChange) String() string {
 func (*ParamChange) ProtoMessage() {}
 
 func (x *ParamChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	mi := &file_outstep_v1_run_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1795,7 @@ func (x *ParamChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParamChange.ProtoReflect.Descriptor instead.
 func (*ParamChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ParamChange) GetStep() int32 {
@@ -1755,7 +1844,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[14]
+	mi := &file_outstep_v1_run_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1856,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[14]
+	mi := &file_outstep_v1_run_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1869,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -1977,11 +2066,15 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aD\n" +
 	"\x16UnreservedAmountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc6\a\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc8\b\n" +
 	"\x06Ledger\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12%\n" +
-	"\x0ereserved_calls\x18\x03 \x01(\x03R\rreservedCalls\x12\x1d\n" +
+	"\x0ereserved_calls\x18\x03 \x01(\x03R\rreservedCalls\x12$\n" +
+	"\x0eworker_list_id\x18Z \x01(\x06R\fworkerListId\x127\n" +
+	"\vworker_list\x18[ \x01(\v2\x16.outstep.v1.WorkerListR\n" +
+	"workerList\x12!\n" +
+	"\faccount_sums\x18\\ \x03(\x12R\vaccountSums\x12\x1d\n" +
 	"\n" +
 	"worker_ids\x18\x04 \x03(\x06R\tworkerIds\x124\n" +
 	"\x16worker_session_numbers\x18\t \x03(\x04R\x14workerSessionNumbers\x12!\n" +
@@ -2005,7 +2098,13 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.CostSampleR\x05value:\x028\x01\x1a]\n" +
 	"\x13EndpointLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.outstep.v1.EndpointLimitsR\x05value:\x028\x01J\x04\b\x16\x10\x17R\rrejected_step\"P\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.outstep.v1.EndpointLimitsR\x05value:\x028\x01J\x04\b\x16\x10\x17R\rrejected_step\"d\n" +
+	"\n" +
+	"WorkerList\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"worker_ids\x18\x02 \x03(\x06R\tworkerIds\x12'\n" +
+	"\x0fsession_numbers\x18\x03 \x03(\x04R\x0esessionNumbers\"P\n" +
 	"\n" +
 	"KeyVariant\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x12\n" +
@@ -2157,7 +2256,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(ModelChangeKind)(0),        // 1: outstep.v1.ModelChangeKind
@@ -2169,80 +2268,82 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(*Reruns)(nil),              // 7: outstep.v1.Reruns
 	(*Reservation)(nil),         // 8: outstep.v1.Reservation
 	(*Ledger)(nil),              // 9: outstep.v1.Ledger
-	(*KeyVariant)(nil),          // 10: outstep.v1.KeyVariant
-	(*EndpointLimits)(nil),      // 11: outstep.v1.EndpointLimits
-	(*CostSample)(nil),          // 12: outstep.v1.CostSample
-	(*ReportedCosts)(nil),       // 13: outstep.v1.ReportedCosts
-	(*ModelChange)(nil),         // 14: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 15: outstep.v1.RunSpec
-	(*ForkOrigin)(nil),          // 16: outstep.v1.ForkOrigin
-	(*WakeTest)(nil),            // 17: outstep.v1.WakeTest
-	(*ParamChange)(nil),         // 18: outstep.v1.ParamChange
-	(*Model)(nil),               // 19: outstep.v1.Model
-	nil,                         // 20: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 21: outstep.v1.Reruns.UsageEntry
-	nil,                         // 22: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 23: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 24: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 25: outstep.v1.Reservation.MaxCostsEntry
-	nil,                         // 26: outstep.v1.Reservation.CostCeilingsEntry
-	nil,                         // 27: outstep.v1.Reservation.UnreservedAmountsEntry
-	nil,                         // 28: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 29: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 30: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 31: outstep.v1.RunSpec.LabelsEntry
-	nil,                         // 32: outstep.v1.Model.BudgetEntry
-	nil,                         // 33: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 34: outstep.v1.Model.MaxUsagePerCallEntry
-	(*Provenance)(nil),          // 35: outstep.v1.Provenance
-	(*KeptInput)(nil),           // 36: outstep.v1.KeptInput
-	(*OpenAI)(nil),              // 37: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 38: google.protobuf.Duration
+	(*WorkerList)(nil),          // 10: outstep.v1.WorkerList
+	(*KeyVariant)(nil),          // 11: outstep.v1.KeyVariant
+	(*EndpointLimits)(nil),      // 12: outstep.v1.EndpointLimits
+	(*CostSample)(nil),          // 13: outstep.v1.CostSample
+	(*ReportedCosts)(nil),       // 14: outstep.v1.ReportedCosts
+	(*ModelChange)(nil),         // 15: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 16: outstep.v1.RunSpec
+	(*ForkOrigin)(nil),          // 17: outstep.v1.ForkOrigin
+	(*WakeTest)(nil),            // 18: outstep.v1.WakeTest
+	(*ParamChange)(nil),         // 19: outstep.v1.ParamChange
+	(*Model)(nil),               // 20: outstep.v1.Model
+	nil,                         // 21: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 22: outstep.v1.Reruns.UsageEntry
+	nil,                         // 23: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 24: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 25: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 26: outstep.v1.Reservation.MaxCostsEntry
+	nil,                         // 27: outstep.v1.Reservation.CostCeilingsEntry
+	nil,                         // 28: outstep.v1.Reservation.UnreservedAmountsEntry
+	nil,                         // 29: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 30: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 31: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 32: outstep.v1.RunSpec.LabelsEntry
+	nil,                         // 33: outstep.v1.Model.BudgetEntry
+	nil,                         // 34: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 35: outstep.v1.Model.MaxUsagePerCallEntry
+	(*Provenance)(nil),          // 36: outstep.v1.Provenance
+	(*KeptInput)(nil),           // 37: outstep.v1.KeptInput
+	(*OpenAI)(nil),              // 38: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 39: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	15, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	16, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	14, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	35, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
-	20, // 4: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	15, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	36, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
+	21, // 4: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	9,  // 5: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	7,  // 6: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	21, // 7: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	22, // 8: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	23, // 9: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	24, // 10: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	25, // 11: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
-	26, // 12: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
-	27, // 13: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
-	28, // 14: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	29, // 15: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	30, // 16: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
-	10, // 17: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
-	36, // 18: outstep.v1.Ledger.kept_input:type_name -> outstep.v1.KeptInput
-	13, // 19: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
-	1,  // 20: outstep.v1.ModelChange.kind:type_name -> outstep.v1.ModelChangeKind
-	2,  // 21: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	19, // 22: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	18, // 23: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
-	16, // 24: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
-	31, // 25: outstep.v1.RunSpec.labels:type_name -> outstep.v1.RunSpec.LabelsEntry
-	17, // 26: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
-	3,  // 27: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	37, // 28: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	38, // 29: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	38, // 30: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	32, // 31: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	33, // 32: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	34, // 33: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	4,  // 34: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	8,  // 35: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	12, // 36: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	11, // 37: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	22, // 7: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	23, // 8: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	24, // 9: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	25, // 10: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	26, // 11: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
+	27, // 12: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
+	28, // 13: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
+	10, // 14: outstep.v1.Ledger.worker_list:type_name -> outstep.v1.WorkerList
+	29, // 15: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	30, // 16: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	31, // 17: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	11, // 18: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
+	37, // 19: outstep.v1.Ledger.kept_input:type_name -> outstep.v1.KeptInput
+	14, // 20: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
+	1,  // 21: outstep.v1.ModelChange.kind:type_name -> outstep.v1.ModelChangeKind
+	2,  // 22: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
+	20, // 23: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	19, // 24: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	17, // 25: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
+	32, // 26: outstep.v1.RunSpec.labels:type_name -> outstep.v1.RunSpec.LabelsEntry
+	18, // 27: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
+	3,  // 28: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	38, // 29: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	39, // 30: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	39, // 31: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	33, // 32: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	34, // 33: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	35, // 34: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	4,  // 35: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	8,  // 36: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	13, // 37: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	12, // 38: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -2260,7 +2361,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

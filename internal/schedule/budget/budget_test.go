@@ -22,8 +22,6 @@ type spender struct {
 	slotCount, inFlightCount int
 }
 
-func (*spender) GetAccountStatus() AccountStatus { return AccountStatus{AcceptsTasks: true} }
-
 func newSpender(slotCount int, model *pb.Model) *spender {
 	spender := &spender{slotCount: slotCount}
 	spender.start(&pb.Run{Spec: &pb.RunSpec{Model: model}}, nil)
@@ -33,7 +31,6 @@ func newSpender(slotCount int, model *pb.Model) *spender {
 func (spender *spender) start(entry *pb.Run, progress *pb.Progress) {
 	spender.Ledger, spender.inFlightCount = NewLedger(entry), 0
 	spender.SetProgress(progress)
-	spender.ReconcileAccount(1, 1, spender, entry.GetLedger().GetCalls(), 0)
 	spender.Start()
 }
 

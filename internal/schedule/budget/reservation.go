@@ -27,14 +27,15 @@ type reservation struct {
 	version uint64
 	// startLimit is the inclusive limit of Ledger.startCount.
 	startLimit int64
-	// size is the version's ReservedCalls.
-	size int64
+	// isUnsettled is set if the version has reserved calls or accounts.
+	isUnsettled bool
 }
 
-// Demand bounds the calls that a run can make. It is zero for a run that may start none.
+// Demand bounds the calls that a run can make. Its counts are 0 for a run that may start none.
 type Demand struct {
 	// SlotCount is the number of calls that the run can have in flight.
 	SlotCount, RemainingStepCount int64
+	HasUnreportedCalls            bool
 }
 
 // renewal decides when a run's ledger is saved, and how many calls it reserves.
@@ -114,6 +115,5 @@ func (ledger *Ledger) RequestSaveIfDue(now time.Duration, demand Demand) (isRequ
 
 	renewal.requestedVersion, renewal.requestTime = ledger.totals.Version+1, now
 	renewal.requestStartCount = ledger.startCount
-	ledger.deleteExpiredAccounts(now)
 	return true
 }

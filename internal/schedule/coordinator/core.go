@@ -84,6 +84,7 @@ type Core struct {
 	rosterState
 	sessionState
 	barrierState
+	ledgerState
 }
 
 // New returns a Core that continues the unfinished operations of earlier coordinators.
@@ -98,7 +99,7 @@ func New(config Config) *Core {
 		requestState:     requestState{operations: map[OperationID]*operation{}},
 		controlState: controlState{initialVersion: config.Seed,
 			deletedRequestKeys: config.Roster.GetDeletedRequestKeys(), admittedCounts: map[string]uint64{}},
-		rosterState:  newRosterState(config.Roster),
+		rosterState: newRosterState(config.Roster), ledgerState: newLedgerState(config.Roster),
 		sessionState: newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}
 	core.dispatcher.Executor, core.dispatcher.ReportPolicy = config.Execution.Executor, config.ReportPolicy
@@ -199,11 +200,7 @@ func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 	}
 	core.confirmLosses(decisions.LostCalls)
 	core.readKeptInputs(decisions.InputReads)
-	for _, uid := range decisions.LedgerSaves {
-		if run := core.runs[uid]; run != nil {
-			core.saveLedger(run)
-		}
-	}
+	core.saveLedgers(decisions.LedgerSaves)
 }
 
 // addressCalls omits the calls whose session has ended since they were decided.

@@ -150,7 +150,8 @@ func TestInterruptedSubmissionOrDeletionIsRemoved(t *testing.T) {
 func TestOvertakenAnnouncementDoesNotEndTheWaitForItsWorker(t *testing.T) {
 	f := newFixture(t)
 	f.roster = &pb.Roster{WorkerIds: []uint64{1, 2}}
-	f.entry.Ledger = &pb.Ledger{WorkerIds: []uint64{1}, WorkerSessionNumbers: []uint64{4}, WorkerCalls: []int64{0}}
+	f.roster.WorkerLists = []*pb.WorkerList{{Id: 9, WorkerIds: []uint64{1}, SessionNumbers: []uint64{4}}}
+	f.entry.Ledger = &pb.Ledger{WorkerListId: 9, AccountSums: make([]int64, 64)}
 	f.startCore()
 	f.openSession(2)
 	f.reconnectWorker(3)

@@ -21,23 +21,13 @@ func ignoreResult(error) {}
 func (core *Core) putEntry(entry *pb.Run) {
 	run := core.runs[world.RunUID(entry.GetUid())]
 	if run != nil {
-		entry.Ledger = run.schedule.PrepareLedger()
+		entry.Ledger = core.prepareLedger(run)
 	}
 	core.catalog.Put(entry)
 	core.proposeCommand(&pb.Command{Kind: &pb.Command_PutRun{PutRun: entry}})
 	if run != nil {
 		core.afterCommands(func() { run.schedule.HandleLedgerSaved(entry.GetLedger()) })
 	}
-}
-
-// saveLedger omits the rest of the entry, because it runs about 10 times a second and the settings may be large.
-func (core *Core) saveLedger(run *activeRun) {
-	entry, ledger := proto.CloneOf(core.catalog.Get(run.uid)), run.schedule.PrepareLedger()
-	entry.Ledger = ledger
-	core.catalog.Put(entry)
-	put := &pb.PutLedger{RunUid: uint64(run.uid), Ledger: ledger}
-	core.proposeCommand(&pb.Command{Kind: &pb.Command_PutLedger{PutLedger: put}})
-	core.afterCommands(func() { run.schedule.HandleLedgerSaved(ledger) })
 }
 
 func (core *Core) editEntry(uid world.RunUID, edit func(entry *pb.Run)) {

@@ -151,7 +151,10 @@ func (core *Core) stopAwaitingWorker(id dispatch.WorkerID) {
 // proposeRoster returns the workers that it has listed.
 func (core *Core) proposeRoster() []dispatch.WorkerID {
 	ids := slices.Sorted(maps.Keys(core.listedWorkers))
-	list := &pb.Roster{StandbyRuns: core.listStandbyRuns(), DeletedRequestKeys: core.deletedRequestKeys}
+	list := &pb.Roster{
+		StandbyRuns: core.listStandbyRuns(), DeletedRequestKeys: core.deletedRequestKeys,
+		WorkerLists: core.listWorkerLists(),
+	}
 	for _, id := range ids {
 		list.WorkerIds = append(list.WorkerIds, uint64(id))
 	}

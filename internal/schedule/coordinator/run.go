@@ -51,7 +51,8 @@ func (core *Core) listActiveUIDs() []world.RunUID { return slices.Sorted(maps.Ke
 
 func (core *Core) activateRun(entry *pb.Run) {
 	run := &activeRun{
-		uid: world.RunUID(entry.GetUid()), description: describeRun(entry), schedule: core.dispatcher.AddRun(entry),
+		uid: world.RunUID(entry.GetUid()), description: describeRun(entry),
+		schedule: core.dispatcher.AddRun(core.attachWorkerList(entry)),
 	}
 	core.runs[run.uid] = run
 	if entry.GetSpec().GetReusedRun() != "" {

@@ -159,10 +159,12 @@ func (run *Run) exportLimits() map[uint64]*pb.EndpointLimits {
 
 // inheritLimits applies the predecessor's limits to the endpoints of a worker that made calls under it. Without such
 // a worker, the run may be resuming after any time and with another server at the same URL, so it starts slowly.
-func (run *Run) inheritLimits(now time.Duration, worker *worker) {
-	if len(run.inheritedLimits) == 0 || worker.callCounts[run.uid] == 0 {
+func (run *Run) inheritLimits(now time.Duration, callCounts map[uint64]int64) {
+	version := run.routes.GetVersion()
+	if len(run.inheritedLimits) == 0 || run.inheritedRouteVersion == version || callCounts[uint64(run.uid)] == 0 {
 		return
 	}
+	run.inheritedRouteVersion = version
 	for _, route := range run.routes.List() {
 		isAdopted := route.ImportLimits(now, run.inheritedLimits[route.Hash])
 		if isAdopted {

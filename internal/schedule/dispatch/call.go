@@ -301,7 +301,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	} else {
 		dispatcher.startWaitingCall(now, call.worker)
 	}
-	dispatcher.closeAccountsIfDrained(call.worker)
+	dispatcher.closeWorkerIfDrained(call.worker)
 }
 
 // identifyRecord ends the calls of a saved step that has had several, and counts the usage of all but the record's.

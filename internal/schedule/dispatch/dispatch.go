@@ -19,6 +19,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
+	"outstep/internal/schedule/budget"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
@@ -107,6 +108,12 @@ type Dispatcher struct {
 	heldCalls        callIndex
 	timers           timerHeap
 	random           *rand.Rand
+	runsByUID        map[world.RunUID]*Run
+	registry         *budget.Registry
+	nextRound        saveRound
+	// endedWorkers has the last session of each worker of registry that has none now.
+	endedWorkers map[WorkerID]*worker
+
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
 	recheckQueue                          []*call
 	nextUnsavedScanTime, nextHangScanTime time.Duration
@@ -157,6 +164,7 @@ func NewWithControllers(seed uint64, newController admission.Factory) *Dispatche
 	return &Dispatcher{
 		workers: map[WorkerID]*worker{}, cluster: routing.NewCluster(newController),
 		random: random, lastCallID: CallID(random.Int64()), disconnectedWorkers: map[WorkerID]*worker{},
+		runsByUID: map[world.RunUID]*Run{}, registry: budget.NewRegistry(), endedWorkers: map[WorkerID]*worker{},
 	}
 }
 
@@ -168,6 +176,7 @@ func (dispatcher *Dispatcher) GetStatistics() Statistics { return dispatcher.sta
 func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.decisionTime = now
 	dispatcher.timers.fireExpired(now)
+	dispatcher.startSaveRound()
 	dispatcher.Executor.Run(len(dispatcher.activeRuns), func(index int) {
 		dispatcher.activeRuns[index].drainScoreboard()
 	})
@@ -217,7 +226,8 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 // arrives. It is meaningful directly after Decide, and may lie in the past.
 func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	startLimiter := &dispatcher.startLimiter
-	if dispatcher.truncated && startLimiter.allowsStart(dispatcher.decisionTime) || len(dispatcher.recheckQueue) > 0 {
+	if dispatcher.truncated && startLimiter.allowsStart(dispatcher.decisionTime) ||
+		len(dispatcher.recheckQueue)+len(dispatcher.nextRound.sessions) > 0 {
 		return 0, true
 	}
 	deadline, ok = dispatcher.timers.getEarliest()

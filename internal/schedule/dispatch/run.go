@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -59,6 +58,8 @@ type Run struct {
 	servedURLs map[uint64]bool
 	// inheritedLimits is from the ledger of an earlier dispatcher.
 	inheritedLimits map[uint64]*pb.EndpointLimits
+	// inheritedRouteVersion is that of the routes which have got those limits.
+	inheritedRouteVersion int32
 	// inheritedVariants has the first key variant of each step in Ledger.KeyVariants of an earlier dispatcher.
 	inheritedVariants map[world.AgentStep]uint64
 	ledger            *budget.Ledger
@@ -100,11 +101,11 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		retries: newRetryTable(), disconnectedCalls: map[*call]struct{}{},
 		maxSlotCount:      math.MaxInt,
 		routes:            dispatcher.cluster.AddTable(),
-		ledger:            budget.NewLedger(entry),
 		inheritedVariants: importKeyVariants(entry.GetLedger()),
 		servedURLs:        importServedURLs(entry.GetLedger()),
 		inheritedLimits:   entry.GetLedger().GetEndpointLimits(),
 	}
+	run.ledger = dispatcher.registry.AddLedger(entry, run.activate)
 	run.createQueues()
 	if input := entry.GetLedger().GetKeptInput(); input != nil {
 		run.replay.inputs = []*pb.KeptInput{input}
@@ -112,26 +113,32 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	dispatcher.runs = append(dispatcher.runs, run)
 	run.activate()
 	run.SetModel(spec.GetModel())
-	for _, id := range slices.Sorted(maps.Keys(dispatcher.workers)) {
-		worker := dispatcher.workers[id]
-		run.reconcileAccount(worker, nil)
-		run.adoptCachedValues(worker)
+	dispatcher.runsByUID[run.uid] = run
+	var holders []*worker
+	for _, worker := range dispatcher.workers {
+		if len(worker.cachedValues) > 0 {
+			holders = append(holders, worker)
+		}
+	}
+	slices.SortFunc(holders, func(a, b *worker) int { return cmp.Compare(a.ID, b.ID) })
+	for _, holder := range holders {
+		dispatcher.adoptCachedValues(holder)
 	}
 	return run
 }
 
 // RemoveRun cancels the run's calls and forgets it. It may be added again with its latest prepared ledger.
 func (dispatcher *Dispatcher) RemoveRun(run *Run) {
+	if dispatcher.findRun(run.uid) != run {
+		return
+	}
 	for _, agent := range run.listAgentsWithCalls() {
 		for call := range run.listCalls(agent) {
 			run.cancelCall(call)
 		}
 	}
-	for id, worker := range dispatcher.workers {
-		if count, ok := run.ledger.FindAccountCallCount(uint64(id)); ok && worker.callCounts[run.uid] != count {
-			worker.callCounts[run.uid] = count
-		}
-	}
+	dispatcher.registry.RemoveLedger(run.uid)
+	delete(dispatcher.runsByUID, run.uid)
 	run.releaseWaiters(math.MaxUint64)
 	isRemoved := func(other *Run) bool { return other == run }
 	dispatcher.runs = slices.DeleteFunc(dispatcher.runs, isRemoved)
@@ -140,14 +147,7 @@ func (dispatcher *Dispatcher) RemoveRun(run *Run) {
 	dispatcher.burst = startBurst{}
 }
 
-func (dispatcher *Dispatcher) findRun(uid world.RunUID) *Run {
-	for _, run := range dispatcher.runs {
-		if run.uid == uid {
-			return run
-		}
-	}
-	return nil
-}
+func (dispatcher *Dispatcher) findRun(uid world.RunUID) *Run { return dispatcher.runsByUID[uid] }
 
 // Start allows calls, after Load. To repeat no call, the caller first lets every
 // worker announce its calls, and then reports every step saved up to that moment.

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"slices"
 	"time"
 
 	"outstep/internal/pb"
@@ -52,13 +51,17 @@ func (run *Run) recordStart(now time.Duration, started *call) {
 	run.statistics.StartedCallCount++
 	run.ready.CountStart()
 	run.ledger.ObserveStart(started.worker.ID)
+	started.worker.counts.AddCalls(run.uid, 1)
 	run.limiter.ObserveStart(now, run.callCounts.running)
 }
 
 // recordCost processes the report of a call whose state does not reflect it yet.
 func (run *Run) recordCost(now time.Duration, call *call, report *pb.CallReport) {
-	if call.isAdopted && report.MayBeBilled() {
-		run.ledger.DeductBilledCall(call.worker.ID)
+	if call.isAdopted {
+		run.ledger.ObserveAnnouncedReport(call.worker.ID, report.MayBeBilled())
+	}
+	if !report.MayBeBilled() {
+		call.worker.counts.AddCalls(run.uid, -1)
 	}
 	usage := run.ledger.ObserveReport(call.worker.ID, report, now-call.startTime, call.result.Usage)
 	call.result = budget.Result{Usage: usage, Latency: report.GetModelLatency()}
@@ -116,96 +119,4 @@ func (run *Run) estimateLastAffordableStep() world.Step {
 	startedStepCount := float64(run.savedStepCount+int64(run.countCallsInFlight())) / float64(max(1, run.countAgents()))
 	stepCount := min(float64(run.lastStep-run.firstStep), run.ledger.EstimateAffordableSteps(startedStepCount))
 	return run.firstStep + world.Step(stepCount)
-}
-
-func (run *Run) getDemand() budget.Demand {
-	if !run.isRunning() {
-		return budget.Demand{}
-	}
-	slotCount := min(run.dispatcher.statistics.SlotCount, run.countAgents())
-	return budget.Demand{SlotCount: int64(slotCount), RemainingStepCount: run.getRemainingStepCount()}
-}
-
-func (run *Run) renewReservation(now time.Duration) {
-	isRequested := run.ledger.RequestSaveIfDue(now, run.getDemand())
-	if isRequested {
-		run.dispatcher.pending.LedgerSaves = append(run.dispatcher.pending.LedgerSaves, run.uid)
-	}
-}
-
-// PrepareLedger returns the next version of the ledger. The caller writes every version to the
-// run's catalog entry, in order, and then calls HandleLedgerSaved. A paused run reserves nothing.
-func (run *Run) PrepareLedger() *pb.Ledger {
-	run.activate()
-	next := run.ledger.PrepareVersion(run.getDemand())
-	next.EndpointLimits, next.KeyVariants = run.inheritedLimits, run.exportKeyVariants()
-	next.ServedUrls, next.KeptInput = run.exportServedURLs(), run.exportKeptInput()
-	if run.started {
-		next.EndpointLimits = run.exportLimits()
-	}
-	return next
-}
-
-// HandleLedgerSaved reports that a version from PrepareLedger is durable. It ignores nil and old versions.
-func (run *Run) HandleLedgerSaved(saved *pb.Ledger) {
-	run.ledger.HandleSaved(saved.GetVersion())
-	run.releaseWaiters(run.ledger.GetSavedVersion())
-}
-
-func (run *Run) reconcileAccount(session *worker, announcedCalls []*pb.AnnouncedCall) {
-	var unreportedCount int64
-	for _, announced := range announcedCalls {
-		if announced.GetRunUid() == uint64(run.uid) && !announced.GetFinished() {
-			unreportedCount++
-		}
-	}
-	callCount := session.callCounts[run.uid]
-	run.ledger.ReconcileAccount(session.ID, session.sessionNumber, session, callCount, unreportedCount)
-}
-
-// GetAccountStatus implements budget.Session.
-func (worker *worker) GetAccountStatus() budget.AccountStatus {
-	return budget.AccountStatus{
-		AcceptsTasks:       worker.state == sessionActive,
-		HasUnreportedCalls: worker.BusySlotCount > 0 || worker.state == sessionDisconnected,
-		HasEnded:           worker.state == sessionEnded,
-		EndTime:            worker.endTime,
-	}
-}
-
-// ledgerWaiter is a session that may neither get tasks nor end before version is saved.
-type ledgerWaiter struct {
-	session *worker
-	version uint64
-}
-
-// requireLedgerSaves holds back a session whose accounts have opened or closed until that is saved.
-func (dispatcher *Dispatcher) requireLedgerSaves(session *worker) {
-	for _, run := range dispatcher.runs {
-		version := run.requireLedgerSave()
-		if version > 0 {
-			run.ledgerWaiters = append(run.ledgerWaiters, ledgerWaiter{session, version})
-			session.HoldCount++
-		}
-	}
-}
-
-// requireLedgerSave returns the version that will list the current accounts, or 0 if none is needed.
-func (run *Run) requireLedgerSave() (version uint64) {
-	version = run.ledger.RequireSave()
-	if version > 0 {
-		run.activate()
-	}
-	return version
-}
-
-func (run *Run) releaseWaiters(savedVersion uint64) {
-	run.ledgerWaiters = slices.DeleteFunc(run.ledgerWaiters, func(waiter ledgerWaiter) bool {
-		if waiter.version > savedVersion {
-			return false
-		}
-		waiter.session.HoldCount--
-		run.dispatcher.offerWorker(waiter.session)
-		return true
-	})
 }

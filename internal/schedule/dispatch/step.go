@@ -23,9 +23,10 @@ type agentState struct {
 }
 
 // adoptCachedValues learns from an announcement what an earlier coordinator knew.
-func (run *Run) adoptCachedValues(holder *worker) {
+func (dispatcher *Dispatcher) adoptCachedValues(holder *worker) {
 	holder.cachedValues = slices.DeleteFunc(holder.cachedValues, func(values *pb.CachedValues) bool {
-		if world.RunUID(values.GetRunUid()) != run.uid {
+		run := dispatcher.findRun(world.RunUID(values.GetRunUid()))
+		if run == nil {
 			return false
 		}
 		for index, agent := range values.GetAgents() {

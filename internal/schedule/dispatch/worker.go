@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/budget"
 	"outstep/internal/schedule/routing"
-	"outstep/internal/world"
 )
 
 const (
@@ -38,7 +38,7 @@ const (
 
 // worker is one session of a worker process.
 type worker struct {
-	// Worker.HoldCount is the number of ledgerWaiters for this session.
+	// Worker.HoldCount includes the saveRounds of this session.
 	routing.Worker
 	name          string
 	sessionNumber uint64
@@ -60,8 +60,7 @@ type worker struct {
 	// cachedValues has the announced values of the runs that are not added.
 	cachedValues []*pb.CachedValues
 
-	// callCounts has the worker's count for each run that is not added. An added run's is in its ledger.
-	callCounts map[world.RunUID]int64
+	counts *budget.WorkerCounts
 
 	lastSuccess, lastFailure pathOutcome
 }
@@ -80,7 +79,7 @@ func (dispatcher *Dispatcher) offerWorker(worker *worker) {
 func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Announcement) (isAdded bool) {
 	id := WorkerID(announcement.GetWorkerId())
 	dispatcher.RemoveWorker(now, id)
-	if slices.ContainsFunc(dispatcher.runs, func(run *Run) bool { return run.ledger.HasLaterSession(announcement) }) {
+	if dispatcher.registry.HasLaterSession(announcement) {
 		return false
 	}
 	dispatcher.releaseCallLimits(dispatcher.disconnectedWorkers[id])
@@ -92,24 +91,21 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 		name: announcement.GetName(), sessionNumber: announcement.GetSessionNumber(),
 		announcedSlotCount: slotCount,
 		roundTripTime:      announcement.GetRoundTripTime().AsDuration(),
-		callCounts:         map[world.RunUID]int64{},
+		counts:             dispatcher.registry.OpenWorker(announcement),
 		cachedValues:       slices.Clone(announcement.GetCachedValues()),
 	}
 	added.Worker = routing.Worker{ID: uint64(id), Session: added, SlotCount: slotCount}
 	dispatcher.cluster.AddWorker(&added.Worker, announcement.GetMachine())
-	for uid, callCount := range announcement.GetCallCounts() {
-		added.callCounts[world.RunUID(uid)] = callCount
-	}
+	delete(dispatcher.endedWorkers, id)
 	if len(announcement.GetCalls()) > 0 {
 		dispatcher.reconnectionDeadline = now + minReconnectTimeout
 	}
 	dispatcher.workers[id] = added
 	dispatcher.statistics.WorkerCount++
 	dispatcher.statistics.SlotCount += slotCount
+	dispatcher.adoptCachedValues(added)
 	for _, run := range dispatcher.runs {
-		run.adoptCachedValues(added)
-		run.reconcileAccount(added, announcement.GetCalls())
-		run.inheritLimits(now, added)
+		run.inheritLimits(now, announcement.GetCallCounts())
 	}
 	dispatcher.requireLedgerSaves(added)
 	for _, announced := range announcement.GetCalls() {
@@ -133,14 +129,7 @@ func (dispatcher *Dispatcher) DrainWorker(id WorkerID) {
 			call.run.cancelCall(call)
 		}
 	}
-	dispatcher.closeAccountsIfDrained(drained)
-}
-
-// closeAccountsIfDrained saves the final counts of a worker that no later coordinator will hear from.
-func (dispatcher *Dispatcher) closeAccountsIfDrained(worker *worker) {
-	if worker.state == sessionDraining && worker.BusySlotCount == 0 {
-		dispatcher.requireLedgerSaves(worker)
-	}
+	dispatcher.closeWorkerIfDrained(drained)
 }
 
 // IsWorkerIdle reports whether a worker holds no call, no result that can be saved and no count that a ledger needs.
@@ -237,6 +226,7 @@ func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID) (*worke
 		ended.state = sessionDisconnected
 	}
 	dispatcher.retainCallLimits(ended)
+	dispatcher.scheduleCountExpiry(ended)
 	calls := ended.listCalls()
 	for _, call := range calls {
 		if call.state.isAttached() {
@@ -267,10 +257,7 @@ func (dispatcher *Dispatcher) reportLostCalls(ended *worker, calls []*call) {
 			lost.run.reportLostCall(lost)
 		}
 	}
-	if !dispatcher.hasReturned(ended) {
-		// The worker's open accounts would keep the next coordinator from releasing a reservation.
-		for _, run := range dispatcher.runs {
-			run.requireLedgerSave()
-		}
+	if dispatcher.endedWorkers[WorkerID(ended.ID)] == ended {
+		dispatcher.closeWorker(ended) // It would keep the next coordinator from releasing a reservation.
 	}
 }

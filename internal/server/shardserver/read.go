@@ -107,11 +107,12 @@ func (server *server) GetRun(ctx context.Context, request *pb.GetRunRequest) (ru
 	return run, err
 }
 
-// removeWorkerAccounts removes the part of each ledger that grows with the workers. Only a coordinator needs it.
+// removeWorkerAccounts removes the part of each ledger that only a coordinator needs.
 func removeWorkerAccounts(runs ...*pb.Run) {
 	for _, run := range runs {
 		if ledger := run.GetLedger(); ledger != nil {
 			ledger.WorkerIds, ledger.WorkerSessionNumbers, ledger.WorkerCalls = nil, nil, nil
+			ledger.WorkerListId, ledger.AccountSums = 0, nil
 		}
 	}
 }

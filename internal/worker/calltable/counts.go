@@ -3,11 +3,9 @@ package calltable
 import (
 	"slices"
 
+	"outstep/internal/pb"
 	"outstep/internal/world"
 )
-
-// The counts of this many ended runs are kept, because a restore from old disks can make a run active again.
-const maxEndedRunCount = 256
 
 // callCounts holds Announcement.call_counts.
 type callCounts struct {
@@ -33,7 +31,7 @@ func (counts *callCounts) endRun(uid uint64) {
 	if _, exists := counts.byRun[uid]; exists && !slices.Contains(counts.endedRuns, uid) {
 		counts.endedRuns = append(counts.endedRuns, uid)
 	}
-	if len(counts.endedRuns) > maxEndedRunCount {
+	if len(counts.endedRuns) > pb.MaxEndedRunCount {
 		delete(counts.byRun, counts.endedRuns.pop())
 	}
 }

@@ -124,11 +124,11 @@ func TestCallCounts_KeepOnlyTheLatestEndedRuns(t *testing.T) {
 	const restoredUID = 1000
 	endRun(restoredUID)
 	addTasks(table, 1, Task{CallID: 1001, Run: restoredUID})
-	for uid := range uint64(maxEndedRunCount + 1) {
+	for uid := range uint64(pb.MaxEndedRunCount + 1) {
 		endRun(uid)
 	}
 	counts := table.BuildAnnouncement().CallCounts
-	require.Len(t, counts, maxEndedRunCount+1)
+	require.Len(t, counts, pb.MaxEndedRunCount+1)
 	require.Contains(t, counts, uint64(restoredUID))
 }
 
