@@ -56,6 +56,8 @@ type load struct {
 	values *valueTable
 	// board is the dispatcher's scoreboard, from phaseLoaded on. It is used for regions.
 	board *scoreboard.Scoreboard
+	// operationIDs has its operations in ascending order, and may have ended ones.
+	operationIDs []OperationID
 	// hasNewProgress is set while the run is in Core.advancedRuns.
 	hasNewProgress bool
 	// keepsHistories is set once an earlier load has seen a follows.

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"errors"
-	"maps"
 	"slices"
 
 	"outstep/internal/pb"
@@ -56,6 +55,13 @@ func (core *Core) startOperation(started *operation) {
 	core.lastOperationID++
 	started.ID = core.lastOperationID
 	core.operations[started.ID] = started
+	if owner := started.load; owner != nil {
+		if ids := owner.operationIDs; len(ids) == cap(ids) {
+			ids = slices.DeleteFunc(ids, func(id OperationID) bool { return core.operations[id] == nil })
+			owner.operationIDs = slices.Grow(ids, len(ids))
+		}
+		owner.operationIDs = append(owner.operationIDs, started.ID)
+	}
 	core.output.Operations = append(core.output.Operations, started.Operation)
 }
 
@@ -86,11 +92,10 @@ func (core *Core) cancelOperation(id OperationID) {
 }
 
 func (core *Core) cancelOperationsOf(owner *load) {
-	for _, id := range slices.Sorted(maps.Keys(core.operations)) {
-		if core.operations[id].load == owner {
-			core.cancelOperation(id)
-		}
+	for _, id := range owner.operationIDs {
+		core.cancelOperation(id)
 	}
+	owner.operationIDs = nil
 }
 
 func (event StepsReceived) applyTo(core *Core) {

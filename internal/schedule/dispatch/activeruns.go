@@ -1,10 +1,36 @@
 package dispatch
 
-import "slices"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
-// A cluster may hold thousands of paused runs. Decide and GetDeadline visit only Dispatcher.activeRuns.
+// A decision costs what has changed, not the number of runs. It visits a run only after an event of that run, or
+// at its deadline. What depends on all runs, such as their shares of the slots, is computed by a full pass, which
+// visits every active run. So it is at most fullPassInterval old.
 //
-// Invariant: activeRuns has every run whose needsDecisions is true. Each method that can make it true calls activate.
+// Invariants between two decisions:
+//
+//  1. activeRuns has every run whose needsDecisions is true. It omits most paused runs.
+//  2. Unless such a run is in changedRuns, the queue has it if it isStartable, and deadlines has its getDeadline.
+//
+// Each method that could break one of them calls activate.
+
+const (
+	fullPassInterval = 100 * time.Millisecond
+	// A decision is a full pass anyway if that visits at most maxExtraVisitCount further runs.
+	maxExtraVisitCount = 4
+	noDeadline         = time.Duration(math.MaxInt64)
+)
+
+type runDeadline struct {
+	heapNode
+	time time.Duration
+	run  *Run
+}
+
+func (first *runDeadline) precedes(second *runDeadline) bool { return first.time < second.time }
 
 // needsDecisions is false if Decide has nothing to do for the run until its next event.
 func (run *Run) needsDecisions() bool {
@@ -16,14 +42,92 @@ func (run *Run) needsDecisions() bool {
 }
 
 func (run *Run) activate() {
-	if !run.isActive {
-		run.isActive, run.dispatcher.activeRuns = true, append(run.dispatcher.activeRuns, run)
+	if !run.isChanged {
+		run.markChanged()
 	}
 }
 
-func (dispatcher *Dispatcher) pruneActiveRuns() {
-	dispatcher.activeRuns = slices.DeleteFunc(dispatcher.activeRuns, func(run *Run) bool {
-		run.isActive = run.needsDecisions()
-		return !run.isActive
-	})
+func (run *Run) markChanged() {
+	dispatcher := run.dispatcher
+	run.isChanged, dispatcher.changedRuns = true, append(dispatcher.changedRuns, run)
+	if !run.isActive {
+		run.isActive, dispatcher.activeRuns = true, append(dispatcher.activeRuns, run)
+	}
+}
+
+// beginPass adds to changedRuns the other runs that the decision must visit.
+func (dispatcher *Dispatcher) beginPass(now time.Duration) {
+	for deadlines := &dispatcher.deadlines; len(*deadlines) > 0 && (*deadlines)[0].time <= now; {
+		(*deadlines)[0].run.activate()
+		deadlines.update((*deadlines)[0], false)
+	}
+	dispatcher.isFullPass = now >= min(dispatcher.nextFullPassTime, dispatcher.nextHealthCheckTime) ||
+		len(dispatcher.activeRuns) <= len(dispatcher.changedRuns)+maxExtraVisitCount
+	if dispatcher.isFullPass {
+		dispatcher.nextFullPassTime = now + fullPassInterval
+		dispatcher.changedRuns = append(dispatcher.changedRuns[:0], dispatcher.activeRuns...)
+		for _, run := range dispatcher.changedRuns {
+			run.isChanged = true
+		}
+	}
+}
+
+// endPass restores the invariants for changedRuns, and empties it.
+func (dispatcher *Dispatcher) endPass(now time.Duration) {
+	for _, run := range dispatcher.changedRuns {
+		run.isChanged = false
+		if run.queued.runningCount != run.callCounts.running || run.queued.position == 0 {
+			dispatcher.queue.updateRun(now, run)
+		}
+		if deadline := run.getDeadline(); deadline != run.deadline.time || run.deadline.position == 0 {
+			run.deadline.time = deadline
+			dispatcher.deadlines.update(&run.deadline, deadline != noDeadline)
+		}
+	}
+	clear(dispatcher.changedRuns)
+	dispatcher.changedRuns = dispatcher.changedRuns[:0]
+	if dispatcher.isFullPass {
+		dispatcher.activeRuns = slices.DeleteFunc(dispatcher.activeRuns, func(run *Run) bool {
+			if run.isActive = run.needsDecisions(); !run.isActive {
+				dispatcher.deadlines.update(&run.deadline, false)
+			}
+			return !run.isActive
+		})
+	}
+}
+
+// unlistRun keeps a removed run out of all lists, whatever events its calls still have.
+func (dispatcher *Dispatcher) unlistRun(run *Run) {
+	isRemoved := func(other *Run) bool { return other == run }
+	dispatcher.runs = slices.DeleteFunc(dispatcher.runs, isRemoved)
+	dispatcher.activeRuns = slices.DeleteFunc(dispatcher.activeRuns, isRemoved)
+	dispatcher.changedRuns, run.isChanged = slices.DeleteFunc(dispatcher.changedRuns, isRemoved), true
+	dispatcher.deadlines.update(&run.deadline, false)
+	dispatcher.queue.removeRun(run)
+	if !run.paused {
+		dispatcher.unpausedCount--
+	}
+}
+
+// getDeadline returns the time at which the run needs a visit even without an event, or noDeadline.
+func (run *Run) getDeadline() time.Duration {
+	dispatcher, deadline := run.dispatcher, noDeadline
+	addDeadline := func(candidate time.Duration, applies bool) {
+		if applies {
+			deadline = min(deadline, candidate)
+		}
+	}
+	addDeadline(0, run.hasScoreboardWork())
+	addDeadline(run.retries.probeTimers.getEarliest())
+	addDeadline(run.retries.backoffTimers.getEarliest())
+	addDeadline(run.retries.retryAfterTimers.getEarliest())
+	addDeadline(run.ledger.GetSaveDeadline(run.getDemand()))
+	addDeadline(run.idleSaves.nextTime, run.hasDeferredIdleSteps())
+	addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)
+	for _, startTime := range [...]time.Duration{run.limiter.GetNextStartTime(), run.ready.GetNextMoveTime()} {
+		addDeadline(startTime, startTime > dispatcher.decisionTime && run.hasStartableStep())
+	}
+	addDeadline(dispatcher.nextHealthCheckTime, run.needsHealthCheck())
+	addDeadline(run.speculation.nextScanTime, run.speculation.needsScan() && dispatcher.cluster.HasFreeSlot())
+	return deadline
 }

@@ -94,9 +94,9 @@ type call struct {
 	isUndecided bool
 	// wasUnsavedAtScan is set by recheckUnsavedResults.
 	wasUnsavedAtScan bool
-	// These two belong to callIndex.
-	indexInWorker int32
-	nextInBucket  *call
+	// These belong to callIndex.
+	indexInWorker, indexInRun int32
+	nextInBucket              *call
 	// prediction is set while kind is kindPrediction.
 	prediction *prediction
 	// result.Usage is nil while the call's cost is unknown.
@@ -162,6 +162,7 @@ func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
 	call.state = state
 	dispatcher.countCall(call, 1)
 	if call.run != nil {
+		call.run.activate()
 		call.run.ready.SetRunningCount(call.run.callCounts.running)
 	}
 
@@ -209,6 +210,7 @@ func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 		counts.running += delta
 		if call.kind.isSpeculative() {
 			counts.speculative += delta
+			dispatcher.speculativeCount += delta
 		}
 	case call.state.occupiesSlot():
 		counts.running += delta
@@ -222,6 +224,7 @@ func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 
 // promoteCall makes an attached call of a released step ordinary.
 func (run *Run) promoteCall(call *call) {
+	run.activate()
 	run.dispatcher.countCall(call, -1)
 	call.kind, call.prediction = kindOrdinary, nil
 	run.dispatcher.countCall(call, 1)

@@ -1,6 +1,6 @@
 package dispatch
 
-// callIndex finds the calls whose state isHeld, and maintains worker.calls.
+// callIndex finds the calls whose state isHeld, and maintains worker.calls and Run.calls.
 //
 // It is a chained hash table whose hash is the id itself. Ids are consecutive and calls end in about that
 // order, so the buckets are visited almost sequentially. A map would miss the CPU caches three times a call.
@@ -33,6 +33,9 @@ func (index *callIndex) addCall(added *call) {
 	}
 	index.linkCall(added)
 	added.indexInWorker, added.worker.calls = int32(len(added.worker.calls)), append(added.worker.calls, added)
+	if run := added.run; run != nil {
+		added.indexInRun, run.calls = int32(len(run.calls)), append(run.calls, added)
+	}
 }
 
 func (index *callIndex) linkCall(linked *call) {
@@ -60,8 +63,17 @@ func (index *callIndex) removeCall(removed *call) {
 	*link, removed.nextInBucket = removed.nextInBucket, nil
 	index.count--
 
-	calls, lastIndex := removed.worker.calls, len(removed.worker.calls)-1
-	moved := calls[lastIndex]
-	calls[removed.indexInWorker], moved.indexInWorker = moved, removed.indexInWorker
-	calls[lastIndex], removed.worker.calls = nil, calls[:lastIndex]
+	removeAt(&removed.worker.calls, removed.indexInWorker).indexInWorker = removed.indexInWorker
+	if removed.run != nil {
+		removeAt(&removed.run.calls, removed.indexInRun).indexInRun = removed.indexInRun
+	}
+}
+
+// removeAt replaces a call with the last one, and returns that.
+func removeAt(calls *[]*call, index int32) (moved *call) {
+	list, lastIndex := *calls, len(*calls)-1
+	moved = list[lastIndex]
+	list[index] = moved
+	list[lastIndex], *calls = nil, list[:lastIndex]
+	return moved
 }

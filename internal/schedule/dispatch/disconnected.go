@@ -27,6 +27,7 @@ func (worker *worker) countUnreportedCalls(delta int) {
 	for _, call := range worker.unreportedCalls {
 		if call.run != nil {
 			call.run.unreportedCallCount += delta
+			call.run.activate()
 		}
 		if call.endpoint != nil {
 			call.endpoint.DisconnectedCount += delta

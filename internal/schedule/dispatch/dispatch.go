@@ -102,17 +102,29 @@ type Dispatcher struct {
 	// The zero value selects defaultReportPolicy.
 	ReportPolicy ReportPolicy
 
-	runs, activeRuns []*Run
-	workers          map[WorkerID]*worker
-	cluster          *routing.Cluster
-	heldCalls        callIndex
-	timers           timerHeap
-	random           *rand.Rand
-	runsByUID        map[world.RunUID]*Run
-	registry         *budget.Registry
-	nextRound        saveRound
+	runs      []*Run
+	workers   map[WorkerID]*worker
+	cluster   *routing.Cluster
+	heldCalls callIndex
+	timers    timerHeap
+	random    *rand.Rand
+	runsByUID map[world.RunUID]*Run
+	registry  *budget.Registry
+	nextRound saveRound
 	// endedWorkers has the last session of each worker of registry that has none now.
 	endedWorkers map[WorkerID]*worker
+
+	// These belong to activeruns.go. isFullPass describes the latest decision.
+	activeRuns, changedRuns []*Run
+	deadlines               indexedHeap[*runDeadline]
+	isFullPass              bool
+	nextFullPassTime        time.Duration
+	queue                   runQueue
+	// shares and saveDelay cover all runs as of the latest full pass.
+	shares    slotShares
+	saveDelay time.Duration
+	// speculativeCount is the sum of callCounts.speculative. addedCount counts the calls of AddRun.
+	speculativeCount, unpausedCount, addedCount int
 
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
 	recheckQueue                          []*call
@@ -165,6 +177,7 @@ func NewWithControllers(seed uint64, newController admission.Factory) *Dispatche
 		workers: map[WorkerID]*worker{}, cluster: routing.NewCluster(newController),
 		random: random, lastCallID: CallID(random.Int64()), disconnectedWorkers: map[WorkerID]*worker{},
 		runsByUID: map[world.RunUID]*Run{}, registry: budget.NewRegistry(), endedWorkers: map[WorkerID]*worker{},
+		queue: runQueue{groupsByName: map[string]*group{}},
 	}
 }
 
@@ -177,10 +190,11 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.decisionTime = now
 	dispatcher.timers.fireExpired(now)
 	dispatcher.startSaveRound()
-	dispatcher.Executor.Run(len(dispatcher.activeRuns), func(index int) {
-		dispatcher.activeRuns[index].drainScoreboard()
+	dispatcher.beginPass(now)
+	dispatcher.Executor.Run(len(dispatcher.changedRuns), func(index int) {
+		dispatcher.changedRuns[index].drainScoreboard()
 	})
-	for _, run := range dispatcher.activeRuns {
+	for _, run := range dispatcher.changedRuns {
 		run.retries.fireTimers(now)
 		run.collectReadySteps()
 		run.confirmDecidedResults()
@@ -188,30 +202,31 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	}
 	dispatcher.recheckUnsavedResults(now)
 	dispatcher.startRechecks()
-	for _, run := range dispatcher.activeRuns {
+	for _, run := range dispatcher.changedRuns {
 		run.enforceBudgets()
 		run.enforceQuotaDelay(now)
 	}
 	dispatcher.checkEndpoints(now)
 	dispatcher.limitSlots(now)
-	for _, run := range dispatcher.activeRuns {
+	for _, run := range dispatcher.changedRuns {
 		run.startReplay(now)
 	}
 	dispatcher.startCalls(now)
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)
-		for _, run := range dispatcher.activeRuns {
+		for _, run := range dispatcher.changedRuns {
 			if run.bypass.isActive {
 				run.startLowestSteps(now)
 			}
 			run.speculation.startCalls(now)
 		}
 	}
-	for _, run := range dispatcher.activeRuns {
+	for _, run := range dispatcher.changedRuns {
 		run.renewReservation(now)
 		run.bottleneckMeter.setBottleneck(now, run.findBottleneck(now))
 	}
-	dispatcher.pruneActiveRuns()
+	dispatcher.updateSaveDelay()
+	dispatcher.endPass(now)
 
 	spare := dispatcher.returned
 	dispatcher.returned = dispatcher.pending
@@ -237,81 +252,75 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 		}
 	}
 	addDeadline(startLimiter.nextStartTime+startGroupInterval, dispatcher.truncated)
-	hasFreeSlot := dispatcher.cluster.HasFreeSlot()
-	for _, run := range dispatcher.activeRuns {
-		addDeadline(0, run.hasScoreboardWork())
-		addDeadline(run.retries.probeTimers.getEarliest())
-		addDeadline(run.retries.backoffTimers.getEarliest())
-		addDeadline(run.retries.retryAfterTimers.getEarliest())
-		addDeadline(run.ledger.GetSaveDeadline(run.getDemand()))
-		addDeadline(run.idleSaves.nextTime, run.hasDeferredIdleSteps())
-		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)
-		startTime := run.limiter.GetNextStartTime()
-		addDeadline(startTime, startTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
-		moveTime := run.ready.GetNextMoveTime()
-		addDeadline(moveTime, moveTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
-		addDeadline(dispatcher.nextHealthCheckTime, run.needsHealthCheck())
-		addDeadline(run.speculation.nextScanTime, hasFreeSlot && run.speculation.needsScan())
+	addDeadline(dispatcher.nextFullPassTime, !dispatcher.isFullPass)
+	if len(dispatcher.deadlines) > 0 {
+		addDeadline(dispatcher.deadlines[0].time, true)
+	}
+	for _, run := range dispatcher.changedRuns {
+		runDeadline := run.getDeadline()
+		addDeadline(runDeadline, runDeadline != noDeadline)
 	}
 	return deadline, ok
 }
 
+// startCalls fills the free slots, and then lets tasks wait at the workers.
 func (dispatcher *Dispatcher) startCalls(now time.Duration) {
+	for _, run := range dispatcher.changedRuns {
+		dispatcher.queue.updateRun(now, run)
+	}
 	dispatcher.truncated = false
-	for startCount := 0; startCount < maxStartsPerDecision; {
-		run, isPrefetch := dispatcher.selectRun(now, false), false
+	startCount := dispatcher.startQueuedCalls(now, false, maxStartsPerDecision)
+	if !dispatcher.truncated && dispatcher.allowsPrefetch() {
+		dispatcher.startQueuedCalls(now, true, maxStartsPerDecision-startCount)
+	}
+}
+
+func (dispatcher *Dispatcher) startQueuedCalls(now time.Duration, isPrefetch bool, maxCount int) (startCount int) {
+	defer dispatcher.queue.restoreSkipped(now)
+	for startCount < maxCount {
+		run := dispatcher.selectRun(now, isPrefetch)
 		if run == nil {
-			run, isPrefetch = dispatcher.selectRun(now, true), true
-		}
-		if run == nil {
-			return
+			return startCount
 		}
 		if !dispatcher.startLimiter.allowsStart(now) {
 			break
 		}
-		step, target, measurement := run.ready.Take(now, isPrefetch)
-		if target.Worker == nil {
-			continue
+		run.activate()
+		if run.startQueuedCall(now, isPrefetch) {
+			startCount++
+			dispatcher.startLimiter.countStart(now)
+			dispatcher.countBurstStart(run)
 		}
-		target, ok := run.placeRetry(now, step.Agent, target, isPrefetch)
-		if !ok {
-			continue
-		}
-		startCount++
-		dispatcher.startLimiter.countStart(now)
-		dispatcher.countBurstStart(run)
-		started, _ := run.startCall(now, step, kindOrdinary, target)
-		if started.endpoint != nil {
-			started.measurement = measurement
-		}
-		run.bypass.admittedTime, run.bypass.isActive, run.bypass.startCount = now, false, 0
+		dispatcher.queue.updateRun(now, run)
 	}
 	dispatcher.truncated = true
+	return startCount
 }
 
-// selectRun gives the next slot to the run that holds the fewest, which is
-// max-min fair. Ties go to the run that has waited longest.
+func (run *Run) startQueuedCall(now time.Duration, isPrefetch bool) (isStarted bool) {
+	step, target, measurement := run.ready.Take(now, isPrefetch)
+	if target.Worker == nil {
+		return false
+	}
+	target, ok := run.placeRetry(now, step.Agent, target, isPrefetch)
+	if !ok {
+		return false
+	}
+	started, _ := run.startCall(now, step, kindOrdinary, target)
+	if started.endpoint != nil {
+		started.measurement = measurement
+	}
+	run.bypass.admittedTime, run.bypass.isActive, run.bypass.startCount = now, false, 0
+	return true
+}
+
 func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run {
-	if !isPrefetch && !dispatcher.cluster.HasFreeSlot() {
+	if cluster := dispatcher.cluster; isPrefetch && !cluster.HasPrefetchCapacity() ||
+		!isPrefetch && !cluster.HasFreeSlot() {
 		return nil
 	}
 	if burst := &dispatcher.burst; burst.remainingCount > 0 && burst.run.canStartCall(now, isPrefetch) {
 		return burst.run
 	}
-	var best *Run
-	for _, run := range dispatcher.activeRuns {
-		// The cheap comparison comes first, so canStartCall runs about ln(len(activeRuns)) times.
-		isBetter := best == nil || run.callCounts.running < best.callCounts.running ||
-			run.callCounts.running == best.callCounts.running && run.lastCallID < best.lastCallID
-		if isBetter && run.canStartCall(now, isPrefetch) {
-			best = run
-		}
-	}
-	return best
-}
-
-func (run *Run) canStartCall(now time.Duration, isPrefetch bool) bool {
-	return run.ready.Len() > 0 && run.limiter.GetNextStartTime() <= now && (!isPrefetch || run.canPrefetch()) &&
-		(run.routes.HasOpenRoute(now, isPrefetch) || run.routes.HasDueProbe(now, isPrefetch)) &&
-		run.hasCapacity() && run.ready.CanTake(now, isPrefetch)
+	return dispatcher.queue.selectRun(now, isPrefetch)
 }

@@ -30,31 +30,45 @@ func (dispatcher *Dispatcher) getFairShare(runningCount int) int {
 	return (slotCount + largeCount - 1) / largeCount
 }
 
+// slotShares is what limitSlots needs of all running runs.
+type slotShares struct {
+	// neededCount is the number of slots that the answered runs can use.
+	runCount, neededCount, fairShare int
+}
+
+func (dispatcher *Dispatcher) computeShares(now time.Duration) (shares slotShares) {
+	for _, run := range dispatcher.activeRuns {
+		if run.isRunning() {
+			shares.runCount++
+		}
+		if run.isRunning() && run.isAnswered(now) {
+			shares.neededCount += run.countUsableSlots()
+		}
+	}
+	shares.fairShare = dispatcher.getFairShare(shares.runCount)
+	return shares
+}
+
 // limitSlots sets each Run.maxSlotCount. A call to an endpoint that is failing, or has never answered, may hold
 // its slot until model.timeout. So a run with only such endpoints leaves the other runs all slots that they can use.
 func (dispatcher *Dispatcher) limitSlots(now time.Duration) {
-	slotCount, neededCount, runCount := dispatcher.statistics.SlotCount, 0, 0
-	for _, run := range dispatcher.activeRuns {
-		if run.isRunning() {
-			runCount++
-		}
-		if run.isRunning() && run.isAnswered(now) {
-			neededCount += run.countUsableSlots()
-		}
+	if dispatcher.isFullPass {
+		dispatcher.shares = dispatcher.computeShares(now)
 	}
-	fairShare := dispatcher.getFairShare(runCount)
-	for _, run := range dispatcher.activeRuns {
+	slotCount, shares := dispatcher.statistics.SlotCount, dispatcher.shares
+	neededCount := shares.neededCount
+	for _, run := range dispatcher.changedRuns {
 		// Runs that start together, as after a failover, get equal shares whichever model answers first.
 		run.wasUncontended = run.isRunning() && (run.wasUncontended || neededCount == 0)
 		// A run that fits in its equal share cannot take more when a neighbor frees slots, so it may be only slow.
 		switch fitsInShare := int(run.agentCount)*len(dispatcher.activeRuns) <= slotCount; {
-		case neededCount == 0 && now < run.hangEndTime && runCount > 1:
-			run.maxSlotCount = fairShare
+		case neededCount == 0 && now < run.hangEndTime && shares.runCount > 1:
+			run.maxSlotCount = shares.fairShare
 		case neededCount == 0 || run.isAnswered(now):
 			run.maxSlotCount = math.MaxInt
 		case run.routes.HasWorkingRoute(run.wasUncontended || fitsInShare):
 			// It would keep any further slot that it took while a neighbor waited briefly, as for its ledger.
-			run.maxSlotCount = max(fairShare, slotCount-neededCount)
+			run.maxSlotCount = max(shares.fairShare, slotCount-neededCount)
 		default:
 			run.maxSlotCount = max(1, slotCount/slotsPerProbe, slotCount-neededCount)
 		}

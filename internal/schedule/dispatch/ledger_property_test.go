@@ -33,6 +33,8 @@ type billingCase struct {
 	hasBilledFailures, speculates, canceled bool
 	// hasUnevenCosts also lets responses omit their usage, and resubmits the model.
 	hasUnevenCosts, isExact bool
+	// With sharesAccount, all workers are in one account of the ledger.
+	sharesAccount bool
 	// These break an assumption of the ledger, to show that the checks can fail.
 	announcesNoCount, acknowledgesBeforeSaving, hidesRefunds bool
 }
@@ -117,6 +119,9 @@ func (cluster *billingCluster) replaceWorker(index int) {
 	}
 	cluster.workers[index] = &billingWorker{
 		announcement: &pb.Announcement{WorkerId: cluster.random.Uint64(), SlotCount: 1 + 19*int32(cluster.seed%2)},
+	}
+	if cluster.sharesAccount {
+		cluster.workers[index].announcement.WorkerId <<= 8
 	}
 }
 
@@ -434,6 +439,7 @@ func TestCountsAndBudgetsMatchWhatTheModelReceives(t *testing.T) {
 			hasBilledFailures: rapid.Bool().Draw(t, "has_billed_failures"),
 			speculates:        rapid.Bool().Draw(t, "speculates"),
 			canceled:          rapid.IntRange(0, 4).Draw(t, "cancellation") == 3,
+			sharesAccount:     rapid.Bool().Draw(t, "shares_account"),
 		}))
 	})
 }

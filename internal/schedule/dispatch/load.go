@@ -71,11 +71,9 @@ func (run *Run) listAgentsWithCalls() (agents []world.AgentIndex) {
 	for call := range run.disconnectedCalls {
 		agents = append(agents, call.Agent)
 	}
-	for _, worker := range run.dispatcher.workers {
-		for _, call := range worker.calls {
-			if call.run == run && call.state.isAttached() {
-				agents = append(agents, call.Agent)
-			}
+	for _, call := range run.calls {
+		if call.state.isAttached() {
+			agents = append(agents, call.Agent)
 		}
 	}
 	slices.Sort(agents)

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,15 +9,6 @@ import (
 
 	"outstep/internal/pb"
 )
-
-// The last condition of canPrefetch searches all runs, so thousands of paused ones must not reach it.
-func TestAPausedRunIsNoCandidateForPrefetching(t *testing.T) {
-	fixture := newFixture(t)
-	run := fixture.addIsolatedAgents(10, &pb.Model{})
-	require.True(t, run.canPrefetch())
-	run.paused = true
-	require.False(t, run.canPrefetch())
-}
 
 func TestDecideVisitsAPausedRunOnlyUntilItsCallsAndLedgerAreSaved(t *testing.T) {
 	fixture := newFixture(t, 2)
@@ -44,5 +36,15 @@ func TestDecideVisitsAPausedRunOnlyUntilItsCallsAndLedgerAreSaved(t *testing.T) 
 	require.Len(t, fixture.takeStarts(time.Second), 2)
 }
 
-// needsActivation reports a breach of the invariant in activeruns.go.
-func needsActivation(run *Run) bool { return !run.isActive && run.needsDecisions() }
+// needsActivation reports a breach of the invariants in activeruns.go.
+func needsActivation(run *Run) bool {
+	dispatcher := run.dispatcher
+	if run.isChanged || min(dispatcher.nextFullPassTime, dispatcher.nextHealthCheckTime) <= dispatcher.decisionTime {
+		return run.isChanged != slices.Contains(dispatcher.changedRuns, run) || !run.isActive && run.needsDecisions()
+	}
+	// A free slot is no event of the run, so a scan for speculative calls may wait for a full pass.
+	deadline := run.getDeadline()
+	isLate := run.isActive && deadline < run.deadline.time && deadline != run.speculation.nextScanTime
+	return isLate || !run.isActive && run.needsDecisions() ||
+		run.isStartable(dispatcher.decisionTime) && run.queued.position == 0
+}

@@ -31,12 +31,14 @@ func (run *Run) needsDeepPrefetch() bool {
 		0 < latency && latency < float64(maxShortLatency) && !run.ready.ReliesOnCache()
 }
 
-// canPrefetch is false if a limit or another run depends on when calls start. Budgets
+// allowsPrefetch is false if another run depends on when calls start.
+func (dispatcher *Dispatcher) allowsPrefetch() bool {
+	return dispatcher.statistics.ReportInterval > 0 || dispatcher.unpausedCount == 1
+}
+
+// canPrefetch is false if a limit depends on when calls start. Budgets
 // do not, because they count a task from its assignment.
 func (run *Run) canPrefetch() bool {
-	if run.paused { // Otherwise each of many paused runs would search all the others.
-		return false
-	}
 	if run.dispatcher.statistics.ReportInterval > 0 {
 		return run.allowsUntimedStarts()
 	}
@@ -49,8 +51,7 @@ func (run *Run) canPrefetch() bool {
 	if run.needsDeepPrefetch() {
 		minReadyCount = minShortReadyStepsPerSlot * cluster.SlotCount
 	}
-	return run.ready.Len() >= minReadyCount && run.allowsUntimedStarts() &&
-		!slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool { return other != run && !other.paused })
+	return run.ready.Len() >= minReadyCount && run.allowsUntimedStarts()
 }
 
 func (run *Run) allowsUntimedStarts() bool {

@@ -89,6 +89,7 @@ func (replay *stepReplay) needsInput(agent world.AgentIndex) bool {
 }
 
 func (run *Run) addInput(input *pb.KeptInput, latency time.Duration) {
+	run.activate()
 	input.LatencyMicroseconds, run.replay.nextTime = latency.Microseconds(), 0
 	if run.replay.inputs = append(run.replay.inputs, input); len(run.replay.inputs) == 2 {
 		run.replay.candidates = nil

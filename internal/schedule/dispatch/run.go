@@ -33,8 +33,16 @@ type Run struct {
 	board           *scoreboard.Scoreboard
 	savedStepCount  int64
 	started, paused bool
-	// isActive is set while the run is in Dispatcher.activeRuns, and after RemoveRun.
-	isActive bool
+	// These are set while the run is in Dispatcher.activeRuns and changedRuns. RemoveRun sets isChanged for good.
+	isActive, isChanged bool
+	deadline            runDeadline
+	queued              queuedRun
+	group               *group
+	priority            int32
+	// sequenceNumber is the order of AddRun.
+	sequenceNumber int
+	// calls has those whose state isHeld.
+	calls []*call
 
 	// agents is nil until Load, or until a worker announces one of them.
 	agents      []agentState
@@ -110,8 +118,10 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	if input := entry.GetLedger().GetKeptInput(); input != nil {
 		run.replay.inputs = []*pb.KeptInput{input}
 	}
+	dispatcher.addedCount++
+	dispatcher.unpausedCount++
+	run.deadline.run, run.group, run.sequenceNumber = run, dispatcher.queue.getGroup(""), dispatcher.addedCount
 	dispatcher.runs = append(dispatcher.runs, run)
-	run.activate()
 	run.SetModel(spec.GetModel())
 	dispatcher.runsByUID[run.uid] = run
 	var holders []*worker
@@ -140,9 +150,7 @@ func (dispatcher *Dispatcher) RemoveRun(run *Run) {
 	dispatcher.registry.RemoveLedger(run.uid)
 	delete(dispatcher.runsByUID, run.uid)
 	run.releaseWaiters(math.MaxUint64)
-	isRemoved := func(other *Run) bool { return other == run }
-	dispatcher.runs = slices.DeleteFunc(dispatcher.runs, isRemoved)
-	dispatcher.activeRuns, run.isActive = slices.DeleteFunc(dispatcher.activeRuns, isRemoved), true
+	dispatcher.unlistRun(run)
 	dispatcher.cluster.RemoveTable(run.routes)
 	dispatcher.burst = startBurst{}
 }
@@ -168,6 +176,8 @@ func (run *Run) getRemainingStepCount() int64 {
 
 // SetModel replaces the run's limits, timeouts and budgets.
 func (run *Run) SetModel(model *pb.Model) {
+	run.activate()
+	run.dispatcher.queue.moveRun(run, run.group, model)
 	run.speculation.applyBudgets(run.model, model)
 	if model.GetVersion() != run.model.GetVersion() || !proto.Equal(model.GetOpenai(), run.model.GetOpenai()) {
 		run.restartChains()
@@ -188,7 +198,7 @@ func (run *Run) SetModel(model *pb.Model) {
 
 // Pause stops new calls. Ordinary calls in flight continue.
 func (run *Run) Pause() {
-	run.paused = true
+	run.setPaused(true)
 	run.speculation.cancelCalls()
 	run.routes.CloseBreakers()
 	run.routes.SetPaused(true)
@@ -199,13 +209,23 @@ func (run *Run) Resume() {
 	if !run.paused {
 		return
 	}
-	run.paused = false
+	run.setPaused(false)
 	run.routes.SetPaused(false)
-	run.activate()
 	run.cancelRetryAfter()
 	run.ledger.Resume()
 	run.restartChains()
 	run.resetFailures()
+}
+
+func (run *Run) setPaused(isPaused bool) {
+	run.activate()
+	switch isListed := run.queued.lane != nil; {
+	case isListed && isPaused && !run.paused:
+		run.dispatcher.unpausedCount--
+	case isListed && !isPaused && run.paused:
+		run.dispatcher.unpausedCount++
+	}
+	run.paused = isPaused
 }
 
 func (run *Run) requestPause(pause Pause) {

@@ -16,13 +16,19 @@ func (dispatcher *Dispatcher) GetSaveDelay() time.Duration {
 	if dispatcher.statistics.ReportInterval > 0 {
 		return min(dispatcher.statistics.ReportInterval, maxSaveDelay)
 	}
-	delay := maxSaveDelay
-	for _, run := range dispatcher.activeRuns {
-		if run.isRunning() {
-			delay = min(delay, run.getSaveDelay())
+	return dispatcher.saveDelay
+}
+
+// updateSaveDelay raises the delay only in a full pass.
+func (dispatcher *Dispatcher) updateSaveDelay() {
+	if dispatcher.isFullPass {
+		dispatcher.saveDelay = maxSaveDelay
+	}
+	for _, run := range dispatcher.changedRuns {
+		if dispatcher.saveDelay > 0 && run.isRunning() {
+			dispatcher.saveDelay = min(dispatcher.saveDelay, run.getSaveDelay())
 		}
 	}
-	return delay
 }
 
 func (run *Run) getSaveDelay() time.Duration {

@@ -22,6 +22,7 @@ func TestCommitsMayWaitOnlyWhileEveryRunningRunHasABacklog(t *testing.T) {
 	fixture.takeStarts(0)
 	require.Zero(t, fixture.GetSaveDelay())
 	small.Pause()
+	fixture.takeStarts(0)
 	require.Equal(t, 2*time.Millisecond, fixture.GetSaveDelay())
 }
 

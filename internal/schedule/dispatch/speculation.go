@@ -235,6 +235,11 @@ func (speculation *speculation) preemptCalls(count int) int {
 // reclaimSlots cancels one speculative call for each ready step that lacks a slot or an
 // endpoint, beyond the slots that earlier cancellations are about to free.
 func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
+	mayBeWaiting := func(run *Run) bool { return run.ready.Len() > 0 && run.callCounts.speculative > 0 }
+	if dispatcher.speculativeCount == 0 || !dispatcher.isFullPass && len(dispatcher.queue.groups) == 0 &&
+		!slices.ContainsFunc(dispatcher.changedRuns, mayBeWaiting) {
+		return
+	}
 	shortage := 0
 	for _, run := range dispatcher.activeRuns {
 		demand, counts := run.ready.Len(), &run.callCounts
@@ -248,8 +253,7 @@ func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
 		shortage += demand - counts.canceled
 	}
 	isWaiting := func(run *Run) bool { return run.ready.Len() > 0 && !run.routes.HasOpenRoute(now, false) }
-	if slices.ContainsFunc(dispatcher.activeRuns, func(run *Run) bool { return run.callCounts.speculative > 0 }) &&
-		slices.ContainsFunc(dispatcher.activeRuns, isWaiting) {
+	if dispatcher.speculativeCount > 0 && slices.ContainsFunc(dispatcher.activeRuns, isWaiting) {
 		for _, run := range dispatcher.activeRuns {
 			shortage -= run.speculation.preemptCalls(shortage)
 		}

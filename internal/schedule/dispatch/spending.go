@@ -27,20 +27,21 @@ func (run *Run) isWithinLimits() bool {
 }
 
 // SetProgress reports the sum of the shards' progress: before Start, and then whenever it changes.
-func (run *Run) SetProgress(progress *pb.Progress) { run.ledger.SetProgress(progress) }
+func (run *Run) SetProgress(progress *pb.Progress) {
+	run.activate()
+	run.ledger.SetProgress(progress)
+}
 
 // SetReruns replaces the part of the budgets that verification has taken.
-func (run *Run) SetReruns(reruns *pb.Reruns) { run.ledger.SetReruns(reruns) }
+func (run *Run) SetReruns(reruns *pb.Reruns) {
+	run.activate()
+	run.ledger.SetReruns(reruns)
+}
 
 func (run *Run) listRunningCalls() (calls []budget.RunningCall) {
-	if run.callCounts.running == 0 {
-		return nil
-	}
-	for _, worker := range run.dispatcher.workers {
-		for _, call := range worker.calls {
-			if call.run == run && call.state.occupiesSlot() {
-				calls = append(calls, budget.RunningCall{ID: uint64(call.id), MayBeSaved: call.state == callSaved})
-			}
+	for _, call := range run.calls {
+		if call.state.occupiesSlot() {
+			calls = append(calls, budget.RunningCall{ID: uint64(call.id), MayBeSaved: call.state == callSaved})
 		}
 	}
 	return calls

@@ -127,15 +127,13 @@ func (run *Run) ListBlockingSteps(now time.Duration, limit int) []StepStatus {
 			ranks = slices.Insert(ranks[:min(len(ranks), limit-1)], index, rank)
 		}
 	}
-	for _, worker := range run.dispatcher.workers {
-		for _, call := range worker.calls {
-			if call.run != run || !isWithinLimit(stepRank{call.AgentStep, math.MinInt64}) {
-				continue
-			}
-			rank := stepRank{call.AgentStep, run.getFirstStartTime(call.AgentStep, call.startTime)}
-			if isWithinLimit(rank) && run.findLeaseHolder(call.Agent) == call {
-				addRank(rank)
-			}
+	for _, call := range run.calls {
+		if !isWithinLimit(stepRank{call.AgentStep, math.MinInt64}) {
+			continue
+		}
+		rank := stepRank{call.AgentStep, run.getFirstStartTime(call.AgentStep, call.startTime)}
+		if isWithinLimit(rank) && run.findLeaseHolder(call.Agent) == call {
+			addRank(rank)
 		}
 	}
 	for agent := range run.retries.delayedAgents {

@@ -85,6 +85,7 @@ func (run *Run) enqueueStep(agent world.AgentIndex) {
 	state := &run.agents[agent]
 	isInBackoff := state.retry != nil && run.retries.delayedAgents[agent]
 	if !state.IsQueued() && state.IsReleased && !isInBackoff && run.findLeaseHolder(agent) == nil {
+		run.activate()
 		run.ready.Push(agent)
 	}
 }

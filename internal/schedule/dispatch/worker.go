@@ -102,7 +102,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	}
 	dispatcher.workers[id] = added
 	dispatcher.statistics.WorkerCount++
-	dispatcher.statistics.SlotCount += slotCount
+	dispatcher.addSlots(slotCount)
 	dispatcher.adoptCachedValues(added)
 	for _, run := range dispatcher.runs {
 		run.inheritLimits(now, announcement.GetCallCounts())
@@ -116,13 +116,18 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	return true
 }
 
+func (dispatcher *Dispatcher) addSlots(count int) {
+	dispatcher.statistics.SlotCount += count
+	dispatcher.nextFullPassTime = 0 // The shares and reservations depend on it.
+}
+
 // DrainWorker stops assigning calls to a worker, and cancels its speculative calls.
 func (dispatcher *Dispatcher) DrainWorker(id WorkerID) {
 	drained := dispatcher.workers[id]
 	if drained == nil || drained.state != sessionActive {
 		return
 	}
-	dispatcher.statistics.SlotCount -= drained.SlotCount
+	dispatcher.addSlots(-drained.SlotCount)
 	drained.state, drained.SlotCount = sessionDraining, 0
 	for _, call := range drained.listCalls() {
 		if call.isSpeculating() {
