@@ -35,6 +35,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [circuit-breakers](circuit-breakers.md): outages, own failures and skipped steps.
 - [failure-attribution](failure-attribution.md): whether a step, a path or an endpoint causes a failure.
 - [budgets](budgets.md): reserving calls so that no crash exceeds a budget, and estimating unknown costs.
+- [shared-accounts](shared-accounts.md): keeping exact counts of calls without a ledger entry for each run and worker.
 - [cost-forecast](cost-forecast.md): extrapolating a pilot's usage when prompts grow.
 - [model-attempts](model-attempts.md): idempotency keys that follow the body, and which failures count as billed.
 - [stable-prompts](stable-prompts.md): dropping memories in batches, revisions of the adapter, and the cached share.
