@@ -77,6 +77,9 @@ func parseFile(path string, content []byte) (*source, error) {
 // The parser copies a directive's prefix into every node that uses it, so the directive is refused before parsing.
 var tagDirectivePattern = regexp.MustCompile(`(?:^|[\n\r\x{85}\x{2028}\x{2029}\x{feff}])%TAG[ \t]`)
 
+// contentPattern matches a line that is neither blank nor a comment.
+var contentPattern = regexp.MustCompile(`(?:^|[\n\r])[ \t]*[^\s#]`)
+
 // lineBreakEscaper escapes the characters that are text in a JSON string, and line breaks in YAML.
 var lineBreakEscaper = strings.NewReplacer("\u0085", `\u0085`, "\u2028", `\u2028`, "\u2029", `\u2029`)
 
@@ -95,6 +98,13 @@ func (source *source) parseText(text []byte) error {
 		text = []byte(lineBreakEscaper.Replace(string(text)))
 	}
 	source.lines = strings.Split(string(text), "\n")
+	if !source.isOverride {
+		if !contentPattern.Match(text) {
+			return source.newError(1, "", "the scenario is empty")
+		} else if bytes.HasPrefix(bytes.TrimSpace(text), []byte("```")) {
+			return source.newError(1, "", "the scenario begins with a Markdown fence; remove the lines with ```")
+		}
+	}
 	var document yaml.Node
 	depthLimit := yaml.WithPlugin(loaderlimits.New(loaderlimits.DepthValue(maxDepth)))
 	if err := yaml.Load(text, &document, depthLimit); err != nil {

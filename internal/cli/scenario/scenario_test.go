@@ -137,6 +137,8 @@ max_neighbors: 8
 
 func TestLoadLocatesScenarioErrors(t *testing.T) {
 	for _, testCase := range []struct{ original, replacement, expected string }{
+		{minimalScenario, "# to do\n", ":1: the scenario is empty"},
+		{"seed", "```yaml\nseed", ":1: the scenario begins with a Markdown fence"},
 		{"radius", "raduis", `:4: unknown key "raduis"`},
 		{"  kind", "  knid", `:9: model: unknown key "knid"`},
 		{"radius: 10", "radius: 10\nseed: 1", `:5: duplicate key "seed", first defined on line 1`},
