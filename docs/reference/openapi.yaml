@@ -256,6 +256,36 @@ paths:
             application/x-ndjson:
               schema: *message
         default: *error
+  /v1/runs/{run}/inputs:
+    get:
+      summary: List the run's inputs in the order of acceptance
+      parameters:
+        - *run
+        - {name: first_index, in: query, schema: {type: integer, default: 0}}
+        - *uid
+      responses:
+        "200":
+          description: One input a line. The list is a prefix of every later one.
+          content:
+            application/x-ndjson:
+              schema: &input
+                type: object
+                properties:
+                  agent: {type: [string, "null"], description: Null or absent for all agents}
+                  step: {type: integer, description: "The step from which it is due; by default the lowest open one"}
+                  body: {description: "Any JSON value of up to 4 KiB; by default null"}
+        default: *error
+    post:
+      summary: Send an input to a running or paused run
+      parameters: [*run, *request_id, *uid]
+      requestBody: {required: true, content: {application/json: {schema: *input}}}
+      responses:
+        "200":
+          description: The input is saved. A repeated request_id gets the same reply for the life of the run.
+          content:
+            application/json:
+              schema: {type: object, properties: {step: {type: integer}}}
+        default: *error
   /v1/runs/{run}/totals:
     get:
       summary: Sum the counters of all agents at each step of an inclusive range of at most 1,000 steps
@@ -550,6 +580,7 @@ components:
         idle_steps: {type: integer, description: The part of saved_steps that is idle}
         reused_steps: {type: integer, description: The part of saved_steps that a fork took from its origin}
         skipped_steps: {type: integer, description: The part of saved_steps that has an error in place of a response}
+        input_count: {type: integer, description: The length of the run's list of inputs; absent if that is 0}
         time_fraction: {type: number, description: The estimated share of the run's time that the saved steps have taken}
         stalled_seconds: {type: number}
         usage: {type: object, additionalProperties: {type: number}}

@@ -40,6 +40,9 @@ func newInputCommand() *cobra.Command {
 			return err
 		}
 		request, err := readInput(ctx, run, spec, command.Flags().Arg(1), step)
+		if err == nil {
+			err = readDueInputs(ctx, run, request)
+		}
 		if err != nil {
 			return err
 		}

@@ -67,6 +67,9 @@ func generateTrace(command *cobra.Command, loaded *scenario.Scenario) (*workload
 	if loaded.From != nil || command.Flags().Changed("servers") || command.Flags().Changed("data-dir") {
 		return nil, newInputError("--run-id is required with --servers, --data-dir or a scenario that has from")
 	}
+	if loaded.Inputs != nil {
+		return nil, newInputError("a plan cannot cover a scenario with inputs")
+	}
 	if count := int64(spec.AgentCount) * int64(spec.Steps); count > planner.MaxAgentStepCount {
 		return nil, newInputError("a plan covers at most %s agent steps, got %s; plan a part with --set steps=N",
 			formatCount(planner.MaxAgentStepCount), formatCount(count))
@@ -92,6 +95,9 @@ func readTrace(
 	spec, err := pilot.GetSpec(ctx, pilot.RunReference)
 	if err != nil {
 		return nil, err
+	}
+	if pilot.InputCount > 0 {
+		return nil, newInputError("run %q has inputs, which plan does not support", pilot.ID)
 	}
 	if pilot.ReusedSteps > 0 {
 		return nil, newInputError("cannot plan from run %q: its reused steps have no latency or usage; "+

@@ -29,6 +29,7 @@ type submission struct {
 	// hasGeneratedURLs is set if the command has started the stubs that model.urls names.
 	hasGeneratedURLs bool
 	scanMessages     client.MessageScan
+	scanInputs       client.InputScan
 	inheritedIDs     []string
 }
 
@@ -64,19 +65,25 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 		if err := submission.copyOriginAgents(ctx, cluster); err != nil {
 			return nil, err
 		}
+	} else if submission.Inputs != nil {
+		submission.scanInputs = submission.Inputs.Scan
 	}
-	submitted, err := cluster.SubmitRunWithMessages(ctx, submission.runID, &pb.SubmitRequest{
+	submitted, err := cluster.SubmitRunWithScans(ctx, submission.runID, &pb.SubmitRequest{
 		Spec: submission.Spec, AllowModelChange: submission.allowModelChange, ExplicitKeys: submission.ReplacedKeys,
 		IsBudgetOnly: submission.isBudgetOnly, MustBeNew: submission.mustBeNew,
 		HasGeneratedUrls: submission.hasGeneratedURLs, InheritedIds: submission.inheritedIDs,
-	}, submission.Agents, submission.scanMessages)
+	}, submission.Agents, submission.scanMessages, submission.scanInputs)
 	if err == nil {
 		printChanges(submission.command, submitted)
+		if submission.Inputs != nil && !submitted.Created {
+			submission.command.PrintErrln("The run keeps its inputs; those of a scenario apply only to a new run.")
+		}
 	}
 	if client.HasCode(err, api.CodeInvalidArgument) {
 		err = inputError{err}
 	}
-	submission.Agents, submission.scanMessages = nil, nil // may be large, and `outstep run` lasts for hours
+	// These may be large, and `outstep run` lasts for hours.
+	submission.Agents, submission.scanMessages, submission.scanInputs = nil, nil, nil
 	return submitted, err
 }
 

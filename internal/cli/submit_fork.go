@@ -84,7 +84,10 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	if err := submission.Edits.ValidatePrivateStates(submission.Spec, agents); err != nil {
 		return inputError{err}
 	}
-	return nil
+	if isNew {
+		submission.scanInputs, err = submission.buildForkInputScan(ctx, cluster, origin, snapshot)
+	}
+	return err
 }
 
 // inheritIDs keeps the origin's ids valid as names in a fork with these initial agents.

@@ -22,10 +22,13 @@ func createBodyStore() (store *lockstep.BodyStore, closeStore func()) {
 	return lockstep.NewBodyStore(file, maxBodyMemoryBytes), func() { _ = file.Close() }
 }
 
-// readEarlierEffects reads the messages and totals that precede the first verified step, and so are in no record
-// that the verifier gets. A run that is verified from step 0 has none.
+// readEarlierEffects reads what is in no record that the verifier gets: the inputs, and the messages and totals that
+// precede the first verified step.
 func (check *verification) readEarlierEffects(ctx context.Context) (err error) {
 	run, config := check.run, &check.config
+	if err := check.readInputs(ctx); err != nil {
+		return err
+	}
 	if config.Rules.Lookahead == 0 || config.FirstStep == 0 {
 		return nil
 	}

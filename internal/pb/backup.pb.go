@@ -22,7 +22,8 @@ const (
 )
 
 // BackupBlock is the content of one frame of a backup file. A file has one header,
-// the ids, the carried messages, the records and one trailer, in this order. See docs/internals/storage-format.md.
+// the ids, the inputs, the carried messages, the records and one trailer, in this order.
+// See docs/internals/storage-format.md.
 type BackupBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -32,6 +33,7 @@ type BackupBlock struct {
 	//	*BackupBlock_Records
 	//	*BackupBlock_Trailer
 	//	*BackupBlock_CarriedMessages
+	//	*BackupBlock_Inputs
 	Kind          isBackupBlock_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -119,6 +121,15 @@ func (x *BackupBlock) GetCarriedMessages() *MessageList {
 	return nil
 }
 
+func (x *BackupBlock) GetInputs() *ExternalInputList {
+	if x != nil {
+		if x, ok := x.Kind.(*BackupBlock_Inputs); ok {
+			return x.Inputs
+		}
+	}
+	return nil
+}
+
 type isBackupBlock_Kind interface {
 	isBackupBlock_Kind()
 }
@@ -146,6 +157,11 @@ type BackupBlock_CarriedMessages struct {
 	CarriedMessages *MessageList `protobuf:"bytes,5,opt,name=carried_messages,json=carriedMessages,proto3,oneof"`
 }
 
+type BackupBlock_Inputs struct {
+	// Consecutive inputs.
+	Inputs *ExternalInputList `protobuf:"bytes,70,opt,name=inputs,proto3,oneof"`
+}
+
 func (*BackupBlock_Header) isBackupBlock_Kind() {}
 
 func (*BackupBlock_Ids) isBackupBlock_Kind() {}
@@ -155,6 +171,8 @@ func (*BackupBlock_Records) isBackupBlock_Kind() {}
 func (*BackupBlock_Trailer) isBackupBlock_Kind() {}
 
 func (*BackupBlock_CarriedMessages) isBackupBlock_Kind() {}
+
+func (*BackupBlock_Inputs) isBackupBlock_Kind() {}
 
 type BackupHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -341,13 +359,14 @@ var File_outstep_v1_backup_proto protoreflect.FileDescriptor
 const file_outstep_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/backup.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x8c\x02\n" +
+	"outstep.v1\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xc5\x02\n" +
 	"\vBackupBlock\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.outstep.v1.BackupHeaderH\x00R\x06header\x12(\n" +
 	"\x03ids\x18\x02 \x01(\v2\x14.outstep.v1.AgentIDsH\x00R\x03ids\x12\x1a\n" +
 	"\arecords\x18\x03 \x01(\fH\x00R\arecords\x125\n" +
 	"\atrailer\x18\x04 \x01(\v2\x19.outstep.v1.BackupTrailerH\x00R\atrailer\x12D\n" +
-	"\x10carried_messages\x18\x05 \x01(\v2\x17.outstep.v1.MessageListH\x00R\x0fcarriedMessagesB\x06\n" +
+	"\x10carried_messages\x18\x05 \x01(\v2\x17.outstep.v1.MessageListH\x00R\x0fcarriedMessages\x127\n" +
+	"\x06inputs\x18F \x01(\v2\x1d.outstep.v1.ExternalInputListH\x00R\x06inputsB\x06\n" +
 	"\x04kind\"L\n" +
 	"\fBackupHeader\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x19\n" +
@@ -376,30 +395,32 @@ func file_outstep_v1_backup_proto_rawDescGZIP() []byte {
 
 var file_outstep_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_outstep_v1_backup_proto_goTypes = []any{
-	(*BackupBlock)(nil),      // 0: outstep.v1.BackupBlock
-	(*BackupHeader)(nil),     // 1: outstep.v1.BackupHeader
-	(*BackupTrailer)(nil),    // 2: outstep.v1.BackupTrailer
-	(*RestoreRequest)(nil),   // 3: outstep.v1.RestoreRequest
-	(*AgentIDs)(nil),         // 4: outstep.v1.AgentIDs
-	(*MessageList)(nil),      // 5: outstep.v1.MessageList
-	(*Run)(nil),              // 6: outstep.v1.Run
-	(*Progress)(nil),         // 7: outstep.v1.Progress
-	(*ControlCondition)(nil), // 8: outstep.v1.ControlCondition
+	(*BackupBlock)(nil),       // 0: outstep.v1.BackupBlock
+	(*BackupHeader)(nil),      // 1: outstep.v1.BackupHeader
+	(*BackupTrailer)(nil),     // 2: outstep.v1.BackupTrailer
+	(*RestoreRequest)(nil),    // 3: outstep.v1.RestoreRequest
+	(*AgentIDs)(nil),          // 4: outstep.v1.AgentIDs
+	(*MessageList)(nil),       // 5: outstep.v1.MessageList
+	(*ExternalInputList)(nil), // 6: outstep.v1.ExternalInputList
+	(*Run)(nil),               // 7: outstep.v1.Run
+	(*Progress)(nil),          // 8: outstep.v1.Progress
+	(*ControlCondition)(nil),  // 9: outstep.v1.ControlCondition
 }
 var file_outstep_v1_backup_proto_depIdxs = []int32{
 	1, // 0: outstep.v1.BackupBlock.header:type_name -> outstep.v1.BackupHeader
 	4, // 1: outstep.v1.BackupBlock.ids:type_name -> outstep.v1.AgentIDs
 	2, // 2: outstep.v1.BackupBlock.trailer:type_name -> outstep.v1.BackupTrailer
 	5, // 3: outstep.v1.BackupBlock.carried_messages:type_name -> outstep.v1.MessageList
-	6, // 4: outstep.v1.BackupHeader.run:type_name -> outstep.v1.Run
-	6, // 5: outstep.v1.BackupTrailer.run:type_name -> outstep.v1.Run
-	7, // 6: outstep.v1.BackupTrailer.progress:type_name -> outstep.v1.Progress
-	8, // 7: outstep.v1.RestoreRequest.condition:type_name -> outstep.v1.ControlCondition
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 4: outstep.v1.BackupBlock.inputs:type_name -> outstep.v1.ExternalInputList
+	7, // 5: outstep.v1.BackupHeader.run:type_name -> outstep.v1.Run
+	7, // 6: outstep.v1.BackupTrailer.run:type_name -> outstep.v1.Run
+	8, // 7: outstep.v1.BackupTrailer.progress:type_name -> outstep.v1.Progress
+	9, // 8: outstep.v1.RestoreRequest.condition:type_name -> outstep.v1.ControlCondition
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_backup_proto_init() }
@@ -407,6 +428,7 @@ func file_outstep_v1_backup_proto_init() {
 	if File_outstep_v1_backup_proto != nil {
 		return
 	}
+	file_outstep_v1_external_input_proto_init()
 	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
 	file_outstep_v1_shard_proto_init()
@@ -416,6 +438,7 @@ func file_outstep_v1_backup_proto_init() {
 		(*BackupBlock_Records)(nil),
 		(*BackupBlock_Trailer)(nil),
 		(*BackupBlock_CarriedMessages)(nil),
+		(*BackupBlock_Inputs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

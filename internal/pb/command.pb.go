@@ -40,6 +40,7 @@ type Command struct {
 	//	*Command_RevokeToken
 	//	*Command_PutReopenings
 	//	*Command_PutReuseStep
+	//	*Command_PutInputs
 	//	*Command_SumDigests
 	//	*Command_ConfirmDigests
 	//	*Command_CloseRun
@@ -211,6 +212,15 @@ func (x *Command) GetPutReuseStep() *PutReuseStep {
 	return nil
 }
 
+func (x *Command) GetPutInputs() *PutInputs {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PutInputs); ok {
+			return x.PutInputs
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSumDigests() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SumDigests); ok {
@@ -304,6 +314,11 @@ type Command_PutReuseStep struct {
 	PutReuseStep *PutReuseStep `protobuf:"bytes,60,opt,name=put_reuse_step,json=putReuseStep,proto3,oneof"`
 }
 
+type Command_PutInputs struct {
+	// Shard 0 only.
+	PutInputs *PutInputs `protobuf:"bytes,70,opt,name=put_inputs,json=putInputs,proto3,oneof"`
+}
+
 type Command_SumDigests struct {
 	// Makes each replica compute a DigestSum with this random id, at this entry.
 	SumDigests uint64 `protobuf:"fixed64,16,opt,name=sum_digests,json=sumDigests,proto3,oneof"`
@@ -345,6 +360,8 @@ func (*Command_RevokeToken) isCommand_Kind() {}
 func (*Command_PutReopenings) isCommand_Kind() {}
 
 func (*Command_PutReuseStep) isCommand_Kind() {}
+
+func (*Command_PutInputs) isCommand_Kind() {}
 
 func (*Command_SumDigests) isCommand_Kind() {}
 
@@ -1043,8 +1060,10 @@ type RewindRun struct {
 	RunUid             uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
 	Generation         *Generation            `protobuf:"bytes,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	PreviousGeneration uint64                 `protobuf:"fixed64,3,opt,name=previous_generation,json=previousGeneration,proto3" json:"previous_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The length of shard 0's list of inputs. No remaining record depends on a later one.
+	InputCount    int32 `protobuf:"varint,70,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RewindRun) Reset() {
@@ -1094,6 +1113,13 @@ func (x *RewindRun) GetGeneration() *Generation {
 func (x *RewindRun) GetPreviousGeneration() uint64 {
 	if x != nil {
 		return x.PreviousGeneration
+	}
+	return 0
+}
+
+func (x *RewindRun) GetInputCount() int32 {
+	if x != nil {
+		return x.InputCount
 	}
 	return 0
 }
@@ -1402,7 +1428,7 @@ var File_outstep_v1_command_proto protoreflect.FileDescriptor
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/token.proto\"\x9e\a\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/token.proto\"\xd6\a\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -1422,7 +1448,9 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\tput_token\x18( \x01(\v2\x11.outstep.v1.TokenH\x00R\bputToken\x12#\n" +
 	"\frevoke_token\x18) \x01(\x06H\x00R\vrevokeToken\x12B\n" +
 	"\x0eput_reopenings\x18\x0f \x01(\v2\x19.outstep.v1.PutReopeningsH\x00R\rputReopenings\x12@\n" +
-	"\x0eput_reuse_step\x18< \x01(\v2\x18.outstep.v1.PutReuseStepH\x00R\fputReuseStep\x12!\n" +
+	"\x0eput_reuse_step\x18< \x01(\v2\x18.outstep.v1.PutReuseStepH\x00R\fputReuseStep\x126\n" +
+	"\n" +
+	"put_inputs\x18F \x01(\v2\x15.outstep.v1.PutInputsH\x00R\tputInputs\x12!\n" +
 	"\vsum_digests\x18\x10 \x01(\x06H\x00R\n" +
 	"sumDigests\x12@\n" +
 	"\x0fconfirm_digests\x18\x11 \x01(\v2\x15.outstep.v1.DigestSumH\x00R\x0econfirmDigests\x123\n" +
@@ -1490,13 +1518,15 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"generation\x125\n" +
 	"\n" +
 	"reopenings\x18\x03 \x03(\v2\x15.outstep.v1.ReopeningR\n" +
-	"reopenings\"\x8d\x01\n" +
+	"reopenings\"\xae\x01\n" +
 	"\tRewindRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x126\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\v2\x16.outstep.v1.GenerationR\n" +
 	"generation\x12/\n" +
-	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\"\x8e\x02\n" +
+	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\x12\x1f\n" +
+	"\vinput_count\x18F \x01(\x05R\n" +
+	"inputCount\"\x8e\x02\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
@@ -1557,9 +1587,10 @@ var file_outstep_v1_command_proto_goTypes = []any{
 	(*Run)(nil),           // 16: outstep.v1.Run
 	(*ClusterMap)(nil),    // 17: outstep.v1.ClusterMap
 	(*Token)(nil),         // 18: outstep.v1.Token
-	(*Ledger)(nil),        // 19: outstep.v1.Ledger
-	(*Message)(nil),       // 20: outstep.v1.Message
-	(*WorkerList)(nil),    // 21: outstep.v1.WorkerList
+	(*PutInputs)(nil),     // 19: outstep.v1.PutInputs
+	(*Ledger)(nil),        // 20: outstep.v1.Ledger
+	(*Message)(nil),       // 21: outstep.v1.Message
+	(*WorkerList)(nil),    // 22: outstep.v1.WorkerList
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
 	3,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
@@ -1574,25 +1605,26 @@ var file_outstep_v1_command_proto_depIdxs = []int32{
 	18, // 9: outstep.v1.Command.put_token:type_name -> outstep.v1.Token
 	10, // 10: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
 	7,  // 11: outstep.v1.Command.put_reuse_step:type_name -> outstep.v1.PutReuseStep
-	1,  // 12: outstep.v1.Command.confirm_digests:type_name -> outstep.v1.DigestSum
-	6,  // 13: outstep.v1.Command.close_run:type_name -> outstep.v1.CloseRun
-	19, // 14: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
-	4,  // 15: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
-	4,  // 16: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	20, // 17: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
-	12, // 18: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
-	13, // 19: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
-	12, // 20: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
-	13, // 21: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
-	13, // 22: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
-	12, // 23: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	16, // 24: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	21, // 25: outstep.v1.Roster.worker_lists:type_name -> outstep.v1.WorkerList
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 12: outstep.v1.Command.put_inputs:type_name -> outstep.v1.PutInputs
+	1,  // 13: outstep.v1.Command.confirm_digests:type_name -> outstep.v1.DigestSum
+	6,  // 14: outstep.v1.Command.close_run:type_name -> outstep.v1.CloseRun
+	20, // 15: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
+	4,  // 16: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
+	4,  // 17: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
+	21, // 18: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
+	12, // 19: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	13, // 20: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
+	12, // 21: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	13, // 22: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
+	13, // 23: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
+	12, // 24: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	16, // 25: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	22, // 26: outstep.v1.Roster.worker_lists:type_name -> outstep.v1.WorkerList
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -1601,6 +1633,7 @@ func file_outstep_v1_command_proto_init() {
 		return
 	}
 	file_outstep_v1_cluster_proto_init()
+	file_outstep_v1_external_input_proto_init()
 	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
 	file_outstep_v1_token_proto_init()
@@ -1619,6 +1652,7 @@ func file_outstep_v1_command_proto_init() {
 		(*Command_RevokeToken)(nil),
 		(*Command_PutReopenings)(nil),
 		(*Command_PutReuseStep)(nil),
+		(*Command_PutInputs)(nil),
 		(*Command_SumDigests)(nil),
 		(*Command_ConfirmDigests)(nil),
 		(*Command_CloseRun)(nil),

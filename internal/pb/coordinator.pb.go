@@ -103,7 +103,9 @@ type SubmitRequest struct {
 	// After the last agent: spec.inherited_id_count ids, in order.
 	InheritedIds []string `protobuf:"bytes,62,rep,name=inherited_ids,json=inheritedIds,proto3" json:"inherited_ids,omitempty"`
 	// In any message. The last one counts.
-	Condition     *ControlCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
+	Condition *ControlCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
+	// After the last agent: the run's first inputs, in order. Of each, only agent, step and body are read.
+	Inputs        []*ExternalInput `protobuf:"bytes,70,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *SubmitRequest) GetInheritedIds() []string {
 func (x *SubmitRequest) GetCondition() *ControlCondition {
 	if x != nil {
 		return x.Condition
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetInputs() []*ExternalInput {
+	if x != nil {
+		return x.Inputs
 	}
 	return nil
 }
@@ -1727,7 +1736,7 @@ var File_outstep_v1_coordinator_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/coordinator.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xe6\x03\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\x99\x04\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
@@ -1739,7 +1748,8 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\x12>\n" +
 	"\x10carried_messages\x18\x06 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\x12#\n" +
 	"\rinherited_ids\x18> \x03(\tR\finheritedIds\x12:\n" +
-	"\tcondition\x18\a \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\"\xbb\x02\n" +
+	"\tcondition\x18\a \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\x121\n" +
+	"\x06inputs\x18F \x03(\v2\x19.outstep.v1.ExternalInputR\x06inputs\"\xbb\x02\n" +
 	"\fInitialAgent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\f\n" +
 	"\x01x\x18\x02 \x01(\x05R\x01x\x12\f\n" +
@@ -1933,34 +1943,36 @@ var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(*RunSpec)(nil),                  // 25: outstep.v1.RunSpec
 	(*Message)(nil),                  // 26: outstep.v1.Message
 	(*ControlCondition)(nil),         // 27: outstep.v1.ControlCondition
-	(*Run)(nil),                      // 28: outstep.v1.Run
-	(*durationpb.Duration)(nil),      // 29: google.protobuf.Duration
+	(*ExternalInput)(nil),            // 28: outstep.v1.ExternalInput
+	(*Run)(nil),                      // 29: outstep.v1.Run
+	(*durationpb.Duration)(nil),      // 30: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
 	25, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
 	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
 	26, // 2: outstep.v1.SubmitRequest.carried_messages:type_name -> outstep.v1.Message
 	27, // 3: outstep.v1.SubmitRequest.condition:type_name -> outstep.v1.ControlCondition
-	28, // 4: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
-	22, // 5: outstep.v1.ReserveRerunRequest.expected_usage:type_name -> outstep.v1.ReserveRerunRequest.ExpectedUsageEntry
-	23, // 6: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
-	0,  // 7: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
-	27, // 8: outstep.v1.ControlRunRequest.condition:type_name -> outstep.v1.ControlCondition
-	27, // 9: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
-	14, // 10: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
-	29, // 11: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
-	15, // 12: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
-	13, // 13: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
-	29, // 14: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
-	29, // 15: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	29, // 16: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
-	15, // 17: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	24, // 18: outstep.v1.LiveMap.rooms:type_name -> outstep.v1.LiveMap.RoomsEntry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 4: outstep.v1.SubmitRequest.inputs:type_name -> outstep.v1.ExternalInput
+	29, // 5: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
+	22, // 6: outstep.v1.ReserveRerunRequest.expected_usage:type_name -> outstep.v1.ReserveRerunRequest.ExpectedUsageEntry
+	23, // 7: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
+	0,  // 8: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
+	27, // 9: outstep.v1.ControlRunRequest.condition:type_name -> outstep.v1.ControlCondition
+	27, // 10: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
+	14, // 11: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
+	30, // 12: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	15, // 13: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
+	13, // 14: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
+	30, // 15: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
+	30, // 16: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	30, // 17: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
+	15, // 18: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
+	24, // 19: outstep.v1.LiveMap.rooms:type_name -> outstep.v1.LiveMap.RoomsEntry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_coordinator_proto_init() }
@@ -1968,6 +1980,7 @@ func file_outstep_v1_coordinator_proto_init() {
 	if File_outstep_v1_coordinator_proto != nil {
 		return
 	}
+	file_outstep_v1_external_input_proto_init()
 	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
 	type x struct{}

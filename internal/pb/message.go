@@ -60,8 +60,7 @@ func (spec *RunSpec) FindEarlierTotals(step world.Step) world.Counters {
 
 // ValidateSections is Record.ValidateSections, and also checks that the run has the settings that record needs.
 func (spec *RunSpec) ValidateSections(record *world.Record) error {
-	if spec.GetLookahead() == 0 &&
-		(record.Send != nil || record.InboxBacklog.Step > 0 || record.Idle.Wake == world.WakeOnMessage) {
+	if spec.GetLookahead() == 0 && (record.Send != nil || record.InboxBacklog.Step > 0) {
 		return fmt.Errorf("step %d of agent %d uses messages, but the run has no lookahead", record.Step, record.Agent)
 	}
 	if record.ZeroCounters>>len(spec.GetCounterNames()) != 0 {

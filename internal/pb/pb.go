@@ -137,6 +137,12 @@ func SumProgress(shards []*Progress) *Progress {
 		total.RewoundSteps += shard.GetRewoundSteps()
 		total.BirthCount += shard.GetBirthCount()
 		total.RemovalCount += shard.GetRemovalCount()
+		if inputs := shard.GetInputs(); inputs != nil {
+			total.Inputs = &InputProgress{
+				Count:         max(total.Inputs.GetCount(), inputs.GetCount()),
+				RequiredCount: max(total.Inputs.GetRequiredCount(), inputs.GetRequiredCount()),
+			}
+		}
 		total.IsUsageIncomplete = total.IsUsageIncomplete || shard.GetIsUsageIncomplete()
 		for name, amount := range shard.GetUsage() {
 			total.Usage[name] += amount

@@ -34,7 +34,9 @@ type KeptInput struct {
 	// The run has attributes or a lookahead.
 	Remote *KeptRemoteInput `protobuf:"bytes,6,opt,name=remote,proto3" json:"remote,omitempty"`
 	// Only in a run with births: the id of each neighbor, and then that of the agent.
-	Ids           []string `protobuf:"bytes,7,rep,name=ids,proto3" json:"ids,omitempty"`
+	Ids []string `protobuf:"bytes,7,rep,name=ids,proto3" json:"ids,omitempty"`
+	// As in Task.
+	InputCursor   *InputCursor `protobuf:"bytes,70,opt,name=input_cursor,json=inputCursor,proto3" json:"input_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +116,13 @@ func (x *KeptInput) GetRemote() *KeptRemoteInput {
 func (x *KeptInput) GetIds() []string {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *KeptInput) GetInputCursor() *InputCursor {
+	if x != nil {
+		return x.InputCursor
 	}
 	return nil
 }
@@ -201,7 +210,7 @@ var File_outstep_v1_replay_proto protoreflect.FileDescriptor
 const file_outstep_v1_replay_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/replay.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/message.proto\"\xea\x01\n" +
+	"outstep.v1\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\"\xa6\x02\n" +
 	"\tKeptInput\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x05R\x04step\x121\n" +
@@ -209,7 +218,8 @@ const file_outstep_v1_replay_proto_rawDesc = "" +
 	"\x06states\x18\x04 \x03(\x05R\x06states\x12!\n" +
 	"\fprivate_step\x18\x05 \x01(\x05R\vprivateStep\x123\n" +
 	"\x06remote\x18\x06 \x01(\v2\x1b.outstep.v1.KeptRemoteInputR\x06remote\x12\x10\n" +
-	"\x03ids\x18\a \x03(\tR\x03ids\"\xca\x01\n" +
+	"\x03ids\x18\a \x03(\tR\x03ids\x12:\n" +
+	"\finput_cursor\x18F \x01(\v2\x17.outstep.v1.InputCursorR\vinputCursor\"\xca\x01\n" +
 	"\x0fKeptRemoteInput\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\fR\n" +
@@ -236,16 +246,18 @@ var file_outstep_v1_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_outstep_v1_replay_proto_goTypes = []any{
 	(*KeptInput)(nil),       // 0: outstep.v1.KeptInput
 	(*KeptRemoteInput)(nil), // 1: outstep.v1.KeptRemoteInput
-	(*MailboxKey)(nil),      // 2: outstep.v1.MailboxKey
+	(*InputCursor)(nil),     // 2: outstep.v1.InputCursor
+	(*MailboxKey)(nil),      // 3: outstep.v1.MailboxKey
 }
 var file_outstep_v1_replay_proto_depIdxs = []int32{
 	1, // 0: outstep.v1.KeptInput.remote:type_name -> outstep.v1.KeptRemoteInput
-	2, // 1: outstep.v1.KeptRemoteInput.inbox_cursor:type_name -> outstep.v1.MailboxKey
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: outstep.v1.KeptInput.input_cursor:type_name -> outstep.v1.InputCursor
+	3, // 2: outstep.v1.KeptRemoteInput.inbox_cursor:type_name -> outstep.v1.MailboxKey
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_replay_proto_init() }
@@ -253,6 +265,7 @@ func file_outstep_v1_replay_proto_init() {
 	if File_outstep_v1_replay_proto != nil {
 		return
 	}
+	file_outstep_v1_external_input_proto_init()
 	file_outstep_v1_message_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -314,8 +314,10 @@ type Run struct {
 	ClosedStep int32 `protobuf:"varint,37,opt,name=closed_step,json=closedStep,proto3" json:"closed_step,omitempty"`
 	// ControlCondition.request_id of the latest requests that took effect, oldest first. Backups omit them.
 	ControlRequestIds []uint64 `protobuf:"fixed64,45,rep,packed,name=control_request_ids,json=controlRequestIds,proto3" json:"control_request_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A rewind has discarded steps up to this one, so they accept no input.
+	ClosedInputStep int32 `protobuf:"varint,70,opt,name=closed_input_step,json=closedInputStep,proto3" json:"closed_input_step,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -479,6 +481,13 @@ func (x *Run) GetControlRequestIds() []uint64 {
 		return x.ControlRequestIds
 	}
 	return nil
+}
+
+func (x *Run) GetClosedInputStep() int32 {
+	if x != nil {
+		return x.ClosedInputStep
+	}
+	return 0
 }
 
 // ControlCondition keeps a delayed or repeated control request from overriding a later one.
@@ -1401,9 +1410,13 @@ type RunSpec struct {
 	// Unset if the run is no fork, or its origin is unknown. No request depends on it.
 	Origin *ForkOrigin `protobuf:"bytes,32,opt,name=origin,proto3" json:"origin,omitempty"`
 	// They only select and describe runs. No request depends on them.
-	Labels        map[string]string `protobuf:"bytes,40,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Labels map[string]string `protobuf:"bytes,40,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Absent or positive. No step begins until this long after the one before.
+	MinStepDuration *durationpb.Duration `protobuf:"bytes,70,opt,name=min_step_duration,json=minStepDuration,proto3" json:"min_step_duration,omitempty"`
+	// The highest max_skew that the run has had, if that exceeds the current one, or else 0.
+	HighestMaxSkew int32 `protobuf:"varint,71,opt,name=highest_max_skew,json=highestMaxSkew,proto3" json:"highest_max_skew,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RunSpec) Reset() {
@@ -1595,6 +1608,20 @@ func (x *RunSpec) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *RunSpec) GetMinStepDuration() *durationpb.Duration {
+	if x != nil {
+		return x.MinStepDuration
+	}
+	return nil
+}
+
+func (x *RunSpec) GetHighestMaxSkew() int32 {
+	if x != nil {
+		return x.HighestMaxSkew
+	}
+	return 0
 }
 
 // ForkOrigin describes the source of a fork's initial states.
@@ -1996,7 +2023,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x17outstep/v1/replay.proto\"\xbf\x06\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x17outstep/v1/replay.proto\"\xeb\x06\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -2023,7 +2050,8 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"pause_step\x18\x18 \x01(\x05R\tpauseStep\x12\x1f\n" +
 	"\vclosed_step\x18% \x01(\x05R\n" +
 	"closedStep\x12.\n" +
-	"\x13control_request_ids\x18- \x03(\x06R\x11controlRequestIds\x1a?\n" +
+	"\x13control_request_ids\x18- \x03(\x06R\x11controlRequestIds\x12*\n" +
+	"\x11closed_input_step\x18F \x01(\x05R\x0fclosedInputStep\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\\\n" +
@@ -2141,7 +2169,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x04kind\x18\x05 \x01(\x0e2\x1b.outstep.v1.ModelChangeKindR\x04kind\x12'\n" +
 	"\x0fservice_version\x18\x06 \x01(\tR\x0eserviceVersion\x12+\n" +
 	"\x11replaced_versions\x18\a \x03(\tR\x10replacedVersions\x128\n" +
-	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xee\x06\n" +
+	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xdf\a\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +
@@ -2170,7 +2198,9 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\rparam_changes\x18\x0f \x03(\v2\x17.outstep.v1.ParamChangeR\fparamChanges\x12%\n" +
 	"\x0eearlier_totals\x18\x10 \x03(\fR\rearlierTotals\x12.\n" +
 	"\x06origin\x18  \x01(\v2\x16.outstep.v1.ForkOriginR\x06origin\x127\n" +
-	"\x06labels\x18( \x03(\v2\x1f.outstep.v1.RunSpec.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18( \x03(\v2\x1f.outstep.v1.RunSpec.LabelsEntryR\x06labels\x12E\n" +
+	"\x11min_step_duration\x18F \x01(\v2\x19.google.protobuf.DurationR\x0fminStepDuration\x12(\n" +
+	"\x10highest_max_skew\x18G \x01(\x05R\x0ehighestMaxSkew\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x01\n" +
@@ -2296,8 +2326,8 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	nil,                         // 35: outstep.v1.Model.MaxUsagePerCallEntry
 	(*Provenance)(nil),          // 36: outstep.v1.Provenance
 	(*KeptInput)(nil),           // 37: outstep.v1.KeptInput
-	(*OpenAI)(nil),              // 38: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 39: google.protobuf.Duration
+	(*durationpb.Duration)(nil), // 38: google.protobuf.Duration
+	(*OpenAI)(nil),              // 39: outstep.v1.OpenAI
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
 	16, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
@@ -2327,23 +2357,24 @@ var file_outstep_v1_run_proto_depIdxs = []int32{
 	19, // 24: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
 	17, // 25: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
 	32, // 26: outstep.v1.RunSpec.labels:type_name -> outstep.v1.RunSpec.LabelsEntry
-	18, // 27: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
-	3,  // 28: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	38, // 29: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	39, // 30: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	39, // 31: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	33, // 32: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	34, // 33: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	35, // 34: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	4,  // 35: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	8,  // 36: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	13, // 37: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	12, // 38: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	38, // 27: outstep.v1.RunSpec.min_step_duration:type_name -> google.protobuf.Duration
+	18, // 28: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
+	3,  // 29: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	39, // 30: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	38, // 31: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	38, // 32: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	33, // 33: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	34, // 34: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	35, // 35: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	4,  // 36: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	8,  // 37: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	13, // 38: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	12, // 39: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }

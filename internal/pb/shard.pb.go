@@ -591,7 +591,9 @@ type Progress struct {
 	BirthCount   int32 `protobuf:"varint,60,opt,name=birth_count,json=birthCount,proto3" json:"birth_count,omitempty"`
 	RemovalCount int32 `protobuf:"varint,61,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
 	// The part of saved_steps that has an error in place of a response.
-	SkippedSteps  int64 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"`
+	SkippedSteps int64 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"`
+	// Absent unless the shard has an input, or a record that depends on one.
+	Inputs        *InputProgress `protobuf:"bytes,71,opt,name=inputs,proto3" json:"inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +738,13 @@ func (x *Progress) GetSkippedSteps() int64 {
 		return x.SkippedSteps
 	}
 	return 0
+}
+
+func (x *Progress) GetInputs() *InputProgress {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
 }
 
 type GetRecordRequest struct {
@@ -2049,7 +2058,7 @@ var File_outstep_v1_shard_proto protoreflect.FileDescriptor
 const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x16outstep/v1/shard.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/command.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"U\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/command.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"U\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12-\n" +
 	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"\xdd\x01\n" +
@@ -2084,7 +2093,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\x12!\n" +
 	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\x12\x1f\n" +
 	"\vallow_stale\x18\x06 \x01(\bR\n" +
-	"allowStale\"\x93\x05\n" +
+	"allowStale\"\xc6\x05\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +
@@ -2107,7 +2116,8 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\vbirth_count\x18< \x01(\x05R\n" +
 	"birthCount\x12#\n" +
 	"\rremoval_count\x18= \x01(\x05R\fremovalCount\x12#\n" +
-	"\rskipped_steps\x18( \x01(\x03R\fskippedSteps\x1a8\n" +
+	"\rskipped_steps\x18( \x01(\x03R\fskippedSteps\x121\n" +
+	"\x06inputs\x18G \x01(\v2\x19.outstep.v1.InputProgressR\x06inputs\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2290,8 +2300,9 @@ var file_outstep_v1_shard_proto_goTypes = []any{
 	(*Run)(nil),                  // 34: outstep.v1.Run
 	(*durationpb.Duration)(nil),  // 35: google.protobuf.Duration
 	(*Lineage)(nil),              // 36: outstep.v1.Lineage
-	(*MailboxKey)(nil),           // 37: outstep.v1.MailboxKey
-	(*Server)(nil),               // 38: outstep.v1.Server
+	(*InputProgress)(nil),        // 37: outstep.v1.InputProgress
+	(*MailboxKey)(nil),           // 38: outstep.v1.MailboxKey
+	(*Server)(nil),               // 39: outstep.v1.Server
 }
 var file_outstep_v1_shard_proto_depIdxs = []int32{
 	32, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
@@ -2301,32 +2312,33 @@ var file_outstep_v1_shard_proto_depIdxs = []int32{
 	35, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
 	28, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
 	36, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
-	6,  // 7: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
-	35, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
-	6,  // 9: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
-	6,  // 10: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
-	13, // 11: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
-	29, // 12: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
-	6,  // 13: outstep.v1.ReadMessagesRequest.run:type_name -> outstep.v1.ShardRun
-	37, // 14: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
-	6,  // 15: outstep.v1.FindChildrenRequest.run:type_name -> outstep.v1.ShardRun
-	6,  // 16: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
-	35, // 17: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
-	9,  // 18: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
-	37, // 19: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
-	26, // 20: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
-	38, // 21: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
-	30, // 22: outstep.v1.Routing.commits:type_name -> outstep.v1.Routing.CommitsEntry
-	31, // 23: outstep.v1.ClusterEvidence.commits:type_name -> outstep.v1.ClusterEvidence.CommitsEntry
-	23, // 24: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	15, // 25: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
-	24, // 26: outstep.v1.Routing.CommitsEntry.value:type_name -> outstep.v1.LogPosition
-	24, // 27: outstep.v1.ClusterEvidence.CommitsEntry.value:type_name -> outstep.v1.LogPosition
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	37, // 7: outstep.v1.Progress.inputs:type_name -> outstep.v1.InputProgress
+	6,  // 8: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
+	35, // 9: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
+	6,  // 10: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
+	6,  // 11: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
+	13, // 12: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
+	29, // 13: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
+	6,  // 14: outstep.v1.ReadMessagesRequest.run:type_name -> outstep.v1.ShardRun
+	38, // 15: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
+	6,  // 16: outstep.v1.FindChildrenRequest.run:type_name -> outstep.v1.ShardRun
+	6,  // 17: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
+	35, // 18: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
+	9,  // 19: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
+	38, // 20: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
+	26, // 21: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
+	39, // 22: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
+	30, // 23: outstep.v1.Routing.commits:type_name -> outstep.v1.Routing.CommitsEntry
+	31, // 24: outstep.v1.ClusterEvidence.commits:type_name -> outstep.v1.ClusterEvidence.CommitsEntry
+	23, // 25: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
+	15, // 26: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
+	24, // 27: outstep.v1.Routing.CommitsEntry.value:type_name -> outstep.v1.LogPosition
+	24, // 28: outstep.v1.ClusterEvidence.CommitsEntry.value:type_name -> outstep.v1.LogPosition
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_shard_proto_init() }
@@ -2336,6 +2348,7 @@ func file_outstep_v1_shard_proto_init() {
 	}
 	file_outstep_v1_cluster_proto_init()
 	file_outstep_v1_command_proto_init()
+	file_outstep_v1_external_input_proto_init()
 	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
 	file_outstep_v1_shard_proto_msgTypes[13].OneofWrappers = []any{}

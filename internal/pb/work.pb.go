@@ -1064,7 +1064,11 @@ type Task struct {
 	ModelAddress string `protobuf:"bytes,50,opt,name=model_address,json=modelAddress,proto3" json:"model_address,omitempty"`
 	// Unless empty, the task makes no call: its record is that of the response {}, with this error. The
 	// record is dropped if the session ends, so that only the coordinator that has counted it can have it saved.
-	SkipError     string `protobuf:"bytes,40,opt,name=skip_error,json=skipError,proto3" json:"skip_error,omitempty"`
+	SkipError string `protobuf:"bytes,40,opt,name=skip_error,json=skipError,proto3" json:"skip_error,omitempty"`
+	// Absent unless an input may be due. The worker then reads the inputs from shard 0, with this
+	// ReadInputsRequest.min_count.
+	InputCursor   *InputCursor `protobuf:"bytes,71,opt,name=input_cursor,json=inputCursor,proto3" json:"input_cursor,omitempty"`
+	MinInputCount int32        `protobuf:"varint,72,opt,name=min_input_count,json=minInputCount,proto3" json:"min_input_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,12 +1201,26 @@ func (x *Task) GetSkipError() string {
 	return ""
 }
 
+func (x *Task) GetInputCursor() *InputCursor {
+	if x != nil {
+		return x.InputCursor
+	}
+	return nil
+}
+
+func (x *Task) GetMinInputCount() int32 {
+	if x != nil {
+		return x.MinInputCount
+	}
+	return 0
+}
+
 var File_outstep_v1_work_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/work.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x93\x04\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x16outstep/v1/input.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x93\x04\n" +
 	"\rWorkerMessage\x12<\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x18.outstep.v1.AnnouncementR\fannouncement\x120\n" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
@@ -1295,7 +1313,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	" \x01(\bR\visHeartbeat\x12\x1b\n" +
 	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
 	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
-	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xa9\x03\n" +
+	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\x8d\x04\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -1315,7 +1333,9 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\turl_index\x18\x0e \x01(\x05R\burlIndex\x12#\n" +
 	"\rmodel_address\x182 \x01(\tR\fmodelAddress\x12\x1d\n" +
 	"\n" +
-	"skip_error\x18( \x01(\tR\tskipError*\xc0\x01\n" +
+	"skip_error\x18( \x01(\tR\tskipError\x12:\n" +
+	"\finput_cursor\x18G \x01(\v2\x17.outstep.v1.InputCursorR\vinputCursor\x12&\n" +
+	"\x0fmin_input_count\x18H \x01(\x05R\rminInputCount*\xc0\x01\n" +
 	"\aOutcome\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x00\x12\x17\n" +
 	"\x13OUTCOME_UNREACHABLE\x10\x01\x12\x14\n" +
@@ -1359,6 +1379,7 @@ var file_outstep_v1_work_proto_goTypes = []any{
 	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
 	(*Run)(nil),                 // 16: outstep.v1.Run
 	(*Input)(nil),               // 17: outstep.v1.Input
+	(*InputCursor)(nil),         // 18: outstep.v1.InputCursor
 }
 var file_outstep_v1_work_proto_depIdxs = []int32{
 	5,  // 0: outstep.v1.WorkerMessage.announcement:type_name -> outstep.v1.Announcement
@@ -1379,11 +1400,12 @@ var file_outstep_v1_work_proto_depIdxs = []int32{
 	16, // 15: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
 	10, // 16: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
 	17, // 17: outstep.v1.Task.input:type_name -> outstep.v1.Input
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 18: outstep.v1.Task.input_cursor:type_name -> outstep.v1.InputCursor
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_work_proto_init() }
@@ -1391,6 +1413,7 @@ func file_outstep_v1_work_proto_init() {
 	if File_outstep_v1_work_proto != nil {
 		return
 	}
+	file_outstep_v1_external_input_proto_init()
 	file_outstep_v1_input_proto_init()
 	file_outstep_v1_provenance_proto_init()
 	file_outstep_v1_run_proto_init()

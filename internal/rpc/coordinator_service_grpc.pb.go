@@ -28,6 +28,7 @@ const (
 	CoordinatorService_GetControlVersion_FullMethodName = "/outstep.v1.CoordinatorService/GetControlVersion"
 	CoordinatorService_ControlRun_FullMethodName        = "/outstep.v1.CoordinatorService/ControlRun"
 	CoordinatorService_Rewind_FullMethodName            = "/outstep.v1.CoordinatorService/Rewind"
+	CoordinatorService_SendInput_FullMethodName         = "/outstep.v1.CoordinatorService/SendInput"
 	CoordinatorService_ReserveRerun_FullMethodName      = "/outstep.v1.CoordinatorService/ReserveRerun"
 	CoordinatorService_SettleRerun_FullMethodName       = "/outstep.v1.CoordinatorService/SettleRerun"
 	CoordinatorService_GetActivity_FullMethodName       = "/outstep.v1.CoordinatorService/GetActivity"
@@ -55,6 +56,8 @@ type CoordinatorServiceClient interface {
 	ControlRun(ctx context.Context, in *pb.ControlRunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Returns the shards of an inconsistent run to a step on which they agree, and leaves it paused.
 	Rewind(ctx context.Context, in *pb.RewindRequest, opts ...grpc.CallOption) (*pb.RewindResponse, error)
+	// Returns once the input is saved.
+	SendInput(ctx context.Context, in *pb.SendInputRequest, opts ...grpc.CallOption) (*pb.SendInputResponse, error)
 	// A client that calls the model itself reserves the cost first, and settles it afterwards.
 	ReserveRerun(ctx context.Context, in *pb.ReserveRerunRequest, opts ...grpc.CallOption) (*pb.Reservation, error)
 	SettleRerun(ctx context.Context, in *pb.SettleRerunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -155,6 +158,16 @@ func (c *coordinatorServiceClient) Rewind(ctx context.Context, in *pb.RewindRequ
 	return out, nil
 }
 
+func (c *coordinatorServiceClient) SendInput(ctx context.Context, in *pb.SendInputRequest, opts ...grpc.CallOption) (*pb.SendInputResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.SendInputResponse)
+	err := c.cc.Invoke(ctx, CoordinatorService_SendInput_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorServiceClient) ReserveRerun(ctx context.Context, in *pb.ReserveRerunRequest, opts ...grpc.CallOption) (*pb.Reservation, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(pb.Reservation)
@@ -234,6 +247,8 @@ type CoordinatorServiceServer interface {
 	ControlRun(context.Context, *pb.ControlRunRequest) (*emptypb.Empty, error)
 	// Returns the shards of an inconsistent run to a step on which they agree, and leaves it paused.
 	Rewind(context.Context, *pb.RewindRequest) (*pb.RewindResponse, error)
+	// Returns once the input is saved.
+	SendInput(context.Context, *pb.SendInputRequest) (*pb.SendInputResponse, error)
 	// A client that calls the model itself reserves the cost first, and settles it afterwards.
 	ReserveRerun(context.Context, *pb.ReserveRerunRequest) (*pb.Reservation, error)
 	SettleRerun(context.Context, *pb.SettleRerunRequest) (*emptypb.Empty, error)
@@ -272,6 +287,9 @@ func (UnimplementedCoordinatorServiceServer) ControlRun(context.Context, *pb.Con
 }
 func (UnimplementedCoordinatorServiceServer) Rewind(context.Context, *pb.RewindRequest) (*pb.RewindResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Rewind not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) SendInput(context.Context, *pb.SendInputRequest) (*pb.SendInputResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SendInput not implemented")
 }
 func (UnimplementedCoordinatorServiceServer) ReserveRerun(context.Context, *pb.ReserveRerunRequest) (*pb.Reservation, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReserveRerun not implemented")
@@ -390,6 +408,24 @@ func _CoordinatorService_Rewind_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServiceServer).Rewind(ctx, req.(*pb.RewindRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CoordinatorService_SendInput_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.SendInputRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServiceServer).SendInput(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorService_SendInput_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServiceServer).SendInput(ctx, req.(*pb.SendInputRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -520,6 +556,10 @@ var CoordinatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Rewind",
 			Handler:    _CoordinatorService_Rewind_Handler,
+		},
+		{
+			MethodName: "SendInput",
+			Handler:    _CoordinatorService_SendInput_Handler,
 		},
 		{
 			MethodName: "ReserveRerun",

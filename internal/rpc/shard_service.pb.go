@@ -27,7 +27,7 @@ var File_outstep_v1_shard_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_shard_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1eoutstep/v1/shard_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/command.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\x1a\x16outstep/v1/token.proto2\x89\b\n" +
+	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/command.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\x1a\x16outstep/v1/token.proto2\xd5\b\n" +
 	"\fShardService\x12=\n" +
 	"\aPropose\x12\x1a.outstep.v1.ProposeRequest\x1a\x16.google.protobuf.Empty\x12=\n" +
 	"\x04Save\x12\x17.outstep.v1.SaveRequest\x1a\x18.outstep.v1.SaveResponse(\x010\x01\x124\n" +
@@ -41,7 +41,9 @@ const file_outstep_v1_shard_service_proto_rawDesc = "" +
 	"\tGetRecord\x12\x1c.outstep.v1.GetRecordRequest\x1a\x17.outstep.v1.RecordBatch\x12H\n" +
 	"\vScanRecords\x12\x1e.outstep.v1.ScanRecordsRequest\x1a\x17.outstep.v1.RecordBatch0\x01\x12P\n" +
 	"\vFetchValues\x12\x1e.outstep.v1.FetchValuesRequest\x1a\x1f.outstep.v1.FetchValuesResponse0\x01\x12H\n" +
-	"\fReadMessages\x12\x1f.outstep.v1.ReadMessagesRequest\x1a\x17.outstep.v1.MessageList\x12A\n" +
+	"\fReadMessages\x12\x1f.outstep.v1.ReadMessagesRequest\x1a\x17.outstep.v1.MessageList\x12J\n" +
+	"\n" +
+	"ReadInputs\x12\x1d.outstep.v1.ReadInputsRequest\x1a\x1d.outstep.v1.ExternalInputList\x12A\n" +
 	"\x06Follow\x12\x19.outstep.v1.FollowRequest\x1a\x1a.outstep.v1.FollowResponse0\x01\x12B\n" +
 	"\fWatchRouting\x12\x1b.outstep.v1.ClusterEvidence\x1a\x13.outstep.v1.Routing0\x01\x12?\n" +
 	"\rGetNodeStatus\x12\x16.google.protobuf.Empty\x1a\x16.outstep.v1.NodeStatusB\x16Z\x14outstep/internal/rpcb\x06proto3"
@@ -58,21 +60,23 @@ var file_outstep_v1_shard_service_proto_goTypes = []any{
 	(*pb.ScanRecordsRequest)(nil),   // 8: outstep.v1.ScanRecordsRequest
 	(*pb.FetchValuesRequest)(nil),   // 9: outstep.v1.FetchValuesRequest
 	(*pb.ReadMessagesRequest)(nil),  // 10: outstep.v1.ReadMessagesRequest
-	(*pb.FollowRequest)(nil),        // 11: outstep.v1.FollowRequest
-	(*pb.ClusterEvidence)(nil),      // 12: outstep.v1.ClusterEvidence
-	(*pb.SaveResponse)(nil),         // 13: outstep.v1.SaveResponse
-	(*pb.Run)(nil),                  // 14: outstep.v1.Run
-	(*pb.ListRunsResponse)(nil),     // 15: outstep.v1.ListRunsResponse
-	(*pb.TokenList)(nil),            // 16: outstep.v1.TokenList
-	(*pb.AgentIDs)(nil),             // 17: outstep.v1.AgentIDs
-	(*pb.FindChildrenResponse)(nil), // 18: outstep.v1.FindChildrenResponse
-	(*pb.Progress)(nil),             // 19: outstep.v1.Progress
-	(*pb.RecordBatch)(nil),          // 20: outstep.v1.RecordBatch
-	(*pb.FetchValuesResponse)(nil),  // 21: outstep.v1.FetchValuesResponse
-	(*pb.MessageList)(nil),          // 22: outstep.v1.MessageList
-	(*pb.FollowResponse)(nil),       // 23: outstep.v1.FollowResponse
-	(*pb.Routing)(nil),              // 24: outstep.v1.Routing
-	(*pb.NodeStatus)(nil),           // 25: outstep.v1.NodeStatus
+	(*pb.ReadInputsRequest)(nil),    // 11: outstep.v1.ReadInputsRequest
+	(*pb.FollowRequest)(nil),        // 12: outstep.v1.FollowRequest
+	(*pb.ClusterEvidence)(nil),      // 13: outstep.v1.ClusterEvidence
+	(*pb.SaveResponse)(nil),         // 14: outstep.v1.SaveResponse
+	(*pb.Run)(nil),                  // 15: outstep.v1.Run
+	(*pb.ListRunsResponse)(nil),     // 16: outstep.v1.ListRunsResponse
+	(*pb.TokenList)(nil),            // 17: outstep.v1.TokenList
+	(*pb.AgentIDs)(nil),             // 18: outstep.v1.AgentIDs
+	(*pb.FindChildrenResponse)(nil), // 19: outstep.v1.FindChildrenResponse
+	(*pb.Progress)(nil),             // 20: outstep.v1.Progress
+	(*pb.RecordBatch)(nil),          // 21: outstep.v1.RecordBatch
+	(*pb.FetchValuesResponse)(nil),  // 22: outstep.v1.FetchValuesResponse
+	(*pb.MessageList)(nil),          // 23: outstep.v1.MessageList
+	(*pb.ExternalInputList)(nil),    // 24: outstep.v1.ExternalInputList
+	(*pb.FollowResponse)(nil),       // 25: outstep.v1.FollowResponse
+	(*pb.Routing)(nil),              // 26: outstep.v1.Routing
+	(*pb.NodeStatus)(nil),           // 27: outstep.v1.NodeStatus
 }
 var file_outstep_v1_shard_service_proto_depIdxs = []int32{
 	0,  // 0: outstep.v1.ShardService.Propose:input_type -> outstep.v1.ProposeRequest
@@ -87,26 +91,28 @@ var file_outstep_v1_shard_service_proto_depIdxs = []int32{
 	8,  // 9: outstep.v1.ShardService.ScanRecords:input_type -> outstep.v1.ScanRecordsRequest
 	9,  // 10: outstep.v1.ShardService.FetchValues:input_type -> outstep.v1.FetchValuesRequest
 	10, // 11: outstep.v1.ShardService.ReadMessages:input_type -> outstep.v1.ReadMessagesRequest
-	11, // 12: outstep.v1.ShardService.Follow:input_type -> outstep.v1.FollowRequest
-	12, // 13: outstep.v1.ShardService.WatchRouting:input_type -> outstep.v1.ClusterEvidence
-	3,  // 14: outstep.v1.ShardService.GetNodeStatus:input_type -> google.protobuf.Empty
-	3,  // 15: outstep.v1.ShardService.Propose:output_type -> google.protobuf.Empty
-	13, // 16: outstep.v1.ShardService.Save:output_type -> outstep.v1.SaveResponse
-	14, // 17: outstep.v1.ShardService.GetRun:output_type -> outstep.v1.Run
-	15, // 18: outstep.v1.ShardService.ListRuns:output_type -> outstep.v1.ListRunsResponse
-	16, // 19: outstep.v1.ShardService.ListTokens:output_type -> outstep.v1.TokenList
-	17, // 20: outstep.v1.ShardService.ListAgentIDs:output_type -> outstep.v1.AgentIDs
-	18, // 21: outstep.v1.ShardService.FindChildren:output_type -> outstep.v1.FindChildrenResponse
-	19, // 22: outstep.v1.ShardService.GetProgress:output_type -> outstep.v1.Progress
-	20, // 23: outstep.v1.ShardService.GetRecord:output_type -> outstep.v1.RecordBatch
-	20, // 24: outstep.v1.ShardService.ScanRecords:output_type -> outstep.v1.RecordBatch
-	21, // 25: outstep.v1.ShardService.FetchValues:output_type -> outstep.v1.FetchValuesResponse
-	22, // 26: outstep.v1.ShardService.ReadMessages:output_type -> outstep.v1.MessageList
-	23, // 27: outstep.v1.ShardService.Follow:output_type -> outstep.v1.FollowResponse
-	24, // 28: outstep.v1.ShardService.WatchRouting:output_type -> outstep.v1.Routing
-	25, // 29: outstep.v1.ShardService.GetNodeStatus:output_type -> outstep.v1.NodeStatus
-	15, // [15:30] is the sub-list for method output_type
-	0,  // [0:15] is the sub-list for method input_type
+	11, // 12: outstep.v1.ShardService.ReadInputs:input_type -> outstep.v1.ReadInputsRequest
+	12, // 13: outstep.v1.ShardService.Follow:input_type -> outstep.v1.FollowRequest
+	13, // 14: outstep.v1.ShardService.WatchRouting:input_type -> outstep.v1.ClusterEvidence
+	3,  // 15: outstep.v1.ShardService.GetNodeStatus:input_type -> google.protobuf.Empty
+	3,  // 16: outstep.v1.ShardService.Propose:output_type -> google.protobuf.Empty
+	14, // 17: outstep.v1.ShardService.Save:output_type -> outstep.v1.SaveResponse
+	15, // 18: outstep.v1.ShardService.GetRun:output_type -> outstep.v1.Run
+	16, // 19: outstep.v1.ShardService.ListRuns:output_type -> outstep.v1.ListRunsResponse
+	17, // 20: outstep.v1.ShardService.ListTokens:output_type -> outstep.v1.TokenList
+	18, // 21: outstep.v1.ShardService.ListAgentIDs:output_type -> outstep.v1.AgentIDs
+	19, // 22: outstep.v1.ShardService.FindChildren:output_type -> outstep.v1.FindChildrenResponse
+	20, // 23: outstep.v1.ShardService.GetProgress:output_type -> outstep.v1.Progress
+	21, // 24: outstep.v1.ShardService.GetRecord:output_type -> outstep.v1.RecordBatch
+	21, // 25: outstep.v1.ShardService.ScanRecords:output_type -> outstep.v1.RecordBatch
+	22, // 26: outstep.v1.ShardService.FetchValues:output_type -> outstep.v1.FetchValuesResponse
+	23, // 27: outstep.v1.ShardService.ReadMessages:output_type -> outstep.v1.MessageList
+	24, // 28: outstep.v1.ShardService.ReadInputs:output_type -> outstep.v1.ExternalInputList
+	25, // 29: outstep.v1.ShardService.Follow:output_type -> outstep.v1.FollowResponse
+	26, // 30: outstep.v1.ShardService.WatchRouting:output_type -> outstep.v1.Routing
+	27, // 31: outstep.v1.ShardService.GetNodeStatus:output_type -> outstep.v1.NodeStatus
+	16, // [16:32] is the sub-list for method output_type
+	0,  // [0:16] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -33,6 +33,7 @@ const (
 	ShardService_ScanRecords_FullMethodName   = "/outstep.v1.ShardService/ScanRecords"
 	ShardService_FetchValues_FullMethodName   = "/outstep.v1.ShardService/FetchValues"
 	ShardService_ReadMessages_FullMethodName  = "/outstep.v1.ShardService/ReadMessages"
+	ShardService_ReadInputs_FullMethodName    = "/outstep.v1.ShardService/ReadInputs"
 	ShardService_Follow_FullMethodName        = "/outstep.v1.ShardService/Follow"
 	ShardService_WatchRouting_FullMethodName  = "/outstep.v1.ShardService/WatchRouting"
 	ShardService_GetNodeStatus_FullMethodName = "/outstep.v1.ShardService/GetNodeStatus"
@@ -72,6 +73,8 @@ type ShardServiceClient interface {
 	FetchValues(ctx context.Context, in *pb.FetchValuesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.FetchValuesResponse], error)
 	// Returns the first 1,001 selected messages that the shard stores.
 	ReadMessages(ctx context.Context, in *pb.ReadMessagesRequest, opts ...grpc.CallOption) (*pb.MessageList, error)
+	// Shard 0.
+	ReadInputs(ctx context.Context, in *pb.ReadInputsRequest, opts ...grpc.CallOption) (*pb.ExternalInputList, error)
 	// Returns every record from first_step on, exactly once and in step order for
 	// each agent: first the stored ones by step, then new ones as they are applied.
 	// The stream begins after a quorum check, and reports a change of generation or seal
@@ -240,6 +243,16 @@ func (c *shardServiceClient) ReadMessages(ctx context.Context, in *pb.ReadMessag
 	return out, nil
 }
 
+func (c *shardServiceClient) ReadInputs(ctx context.Context, in *pb.ReadInputsRequest, opts ...grpc.CallOption) (*pb.ExternalInputList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.ExternalInputList)
+	err := c.cc.Invoke(ctx, ShardService_ReadInputs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *shardServiceClient) Follow(ctx context.Context, in *pb.FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.FollowResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[4], ShardService_Follow_FullMethodName, cOpts...)
@@ -322,6 +335,8 @@ type ShardServiceServer interface {
 	FetchValues(*pb.FetchValuesRequest, grpc.ServerStreamingServer[pb.FetchValuesResponse]) error
 	// Returns the first 1,001 selected messages that the shard stores.
 	ReadMessages(context.Context, *pb.ReadMessagesRequest) (*pb.MessageList, error)
+	// Shard 0.
+	ReadInputs(context.Context, *pb.ReadInputsRequest) (*pb.ExternalInputList, error)
 	// Returns every record from first_step on, exactly once and in step order for
 	// each agent: first the stored ones by step, then new ones as they are applied.
 	// The stream begins after a quorum check, and reports a change of generation or seal
@@ -375,6 +390,9 @@ func (UnimplementedShardServiceServer) FetchValues(*pb.FetchValuesRequest, grpc.
 }
 func (UnimplementedShardServiceServer) ReadMessages(context.Context, *pb.ReadMessagesRequest) (*pb.MessageList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadMessages not implemented")
+}
+func (UnimplementedShardServiceServer) ReadInputs(context.Context, *pb.ReadInputsRequest) (*pb.ExternalInputList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadInputs not implemented")
 }
 func (UnimplementedShardServiceServer) Follow(*pb.FollowRequest, grpc.ServerStreamingServer[pb.FollowResponse]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
@@ -590,6 +608,24 @@ func _ShardService_ReadMessages_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ShardService_ReadInputs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.ReadInputsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServiceServer).ReadInputs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ShardService_ReadInputs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServiceServer).ReadInputs(ctx, req.(*pb.ReadInputsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ShardService_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(pb.FollowRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -668,6 +704,10 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadMessages",
 			Handler:    _ShardService_ReadMessages_Handler,
+		},
+		{
+			MethodName: "ReadInputs",
+			Handler:    _ShardService_ReadInputs_Handler,
 		},
 		{
 			MethodName: "GetNodeStatus",

@@ -57,12 +57,13 @@ func (task *task) fetchInbox(ctx context.Context, request *request) error {
 		recipientID = request.Agent.ID
 	}
 	err := task.callLookupService(ctx, func(connection grpc.ClientConnInterface) error {
-		list, err := mergeMessages(ctx, connection, timer, &pb.ReadMessagesRequest{
+		list, method := new(pb.MessageList), rpc.LookupService_MergeMessages_FullMethodName
+		err := invokeLargeRead(ctx, connection, timer, method, &pb.ReadMessagesRequest{
 			Run: &pb.ShardRun{RunUid: uint64(task.Run)}, Generation: task.Generation, RecipientId: recipientID,
 			FirstStep: task.settings.GetSpec().GetFirstStep(),
 			Cursors:   []*pb.MailboxKey{pb.NewMailboxKey(task.Agent, *task.input.InboxCursor)},
 			LastStep:  int32(task.Step) - task.settings.GetSpec().GetLookahead(),
-		})
+		}, list)
 		request.Inbox, request.inboxBacklog = list.SplitInbox()
 		return err
 	})
@@ -72,28 +73,25 @@ func (task *task) fetchInbox(ctx context.Context, request *request) error {
 	return nil
 }
 
-// mergeMessages suspends timer while the response arrives. It makes the unary call as a stream to see that begin.
-func mergeMessages(
-	ctx context.Context, connection grpc.ClientConnInterface, timer *inactivity.Timer, request *pb.ReadMessagesRequest,
-) (*pb.MessageList, error) {
+// invokeLargeRead suspends timer while the response arrives. It makes the unary call as a stream to see that begin.
+func invokeLargeRead(
+	ctx context.Context, connection grpc.ClientConnInterface, timer *inactivity.Timer,
+	method string, request, response any,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{}, rpc.LookupService_MergeMessages_FullMethodName)
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{}, method)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := stream.SendMsg(request); err != nil {
-		return nil, err
+		return err
 	}
 	if header, _ := stream.Header(); header != nil { // RecvMsg returns any error.
 		timer.Stop()
 		defer timer.Reset()
 	}
-	list := &pb.MessageList{}
-	if err := stream.RecvMsg(list); err != nil {
-		return nil, err
-	}
-	return list, nil
+	return stream.RecvMsg(response)
 }
 
 // idCache resolves the ids that the responses of one run name. One request is in flight, and the ids that are

@@ -20,6 +20,8 @@ type request struct {
 	// attributes is the stored form of Agent.Attributes.
 	attributes   world.Attributes
 	inboxBacklog world.MessageKey
+	// receipt.Digest also varies the idempotency key, since a rollback can lose an input that a call has received.
+	receipt world.InputReceipt
 }
 
 // neighborBuffers are reused once a request has been sent. In a crowd they would
@@ -31,9 +33,10 @@ type neighborBuffers struct {
 
 var neighborBufferPool = sync.Pool{New: func() any { return new(neighborBuffers) }}
 
-// releaseNeighbors invalidates Neighbors and Inbox, so that a running call retains none of their values.
+// releaseNeighbors invalidates Neighbors, Inbox and Inputs, so that a running call retains none of their values.
 func (request *request) releaseNeighbors() {
 	clear(request.Inbox)
+	clear(request.Inputs)
 	clear(request.buffers.agents)
 	neighborBufferPool.Put(request.buffers)
 }
@@ -56,6 +59,9 @@ func (task *task) computeMaxRequestBytes() int {
 	for _, neighbor := range task.input.Neighbors {
 		size += computeStateBytes(neighbor)
 	}
+	if task.inputsRequest != nil {
+		size += maxInputsBytes
+	}
 	if task.input.InboxCursor != nil {
 		size += world.MaxInboxCount * (agentOverheadBytes + world.MaxIDBytes + world.MaxMessageBodyBytes)
 	}
@@ -74,6 +80,7 @@ func (request *request) computeBytes() int {
 	for index := range request.Neighbors {
 		size += agentOverheadBytes + len(request.Neighbors[index].ID) + len(request.Neighbors[index].Public)
 	}
+	size += computeInputsBytes(request.Inputs)
 	return size + len(request.Params) + computeInboxBytes(request.Inbox) + len(request.attributes) + len(request.Totals)
 }
 
@@ -83,6 +90,9 @@ func (task *task) loadRequest(ctx context.Context) (*request, error) {
 	err := task.fetchValues(ctx, references)
 	if err == nil && task.input.InboxCursor != nil {
 		err = task.fetchInbox(ctx, request)
+	}
+	if err == nil && task.inputsRequest != nil {
+		err = task.fetchInputs(ctx, request)
 	}
 	request.Agent.Private = task.private.Bytes
 	return request, err

@@ -36,6 +36,7 @@ type task struct {
 	session       *session
 	settings      *runSettings
 	input         inputcodec.Decoded
+	inputsRequest *pb.ReadInputsRequest
 	keyVariant    uint64
 	previousError string
 	attemptKind   string
@@ -73,7 +74,7 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 	task := &task{
 		session: session, settings: settings, input: input, attemptKind: getAttemptKind(message),
 		keyVariant: message.GetKeyVariant(), previousError: message.GetPreviousError(),
-		skipError: message.GetSkipError(),
+		skipError: message.GetSkipError(), inputsRequest: buildInputsRequest(message, input.State.ID),
 	}
 	task.Task = &calltable.Task{
 		CallID: message.GetCallId(), Run: uid, AgentStep: step, Shard: step.Agent.GetShard(session.link.ShardCount),
@@ -85,7 +86,8 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 		Payload: task,
 	}
 	task.hasPrivate = task.findPrivate()
-	task.isInline = task.hasPrivate && hasAllPublicValues(&input) && input.InboxCursor == nil
+	task.isInline = task.hasPrivate && hasAllPublicValues(&input) && input.InboxCursor == nil &&
+		task.inputsRequest == nil
 	task.RequestBytes = task.computeMaxRequestBytes()
 	return task, nil
 }
@@ -113,7 +115,7 @@ func (task *task) runRecheck(ctx context.Context) {
 	for refusalCount := 0; ; {
 		request, err := task.loadRequest(ctx)
 		if err == nil {
-			digest := world.ComputeRecheckDigest(world.ComputeRequestDigest(&request.Request), request.inboxBacklog)
+			digest := request.computeRecheckDigest(world.ComputeRequestDigest(&request.Request))
 			request.releaseNeighbors()
 			task.session.worker.updateTable(func(table *calltable.Table) { table.FinishRecheck(task.Task, digest) })
 			return
@@ -195,7 +197,7 @@ func (task *task) callModel(request *request) (model.Result, error) {
 		LifeFinder:     task,
 		URLIndex:       int(task.URLIndex),
 		ModelAddress:   task.ModelAddress,
-		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant),
+		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant^request.receipt.Digest),
 		Token:          strconv.FormatUint(task.CallID, 16),
 		PreviousError:  task.previousError,
 		Kind:           task.attemptKind,
@@ -205,7 +207,7 @@ func (task *task) callModel(request *request) (model.Result, error) {
 				// BeginCall refuses after ActionRelease, which otherwise follows
 				// at the latest when the record is within Limits.UnacknowledgedBytes.
 				worker.updateTable(func(table *calltable.Table) {
-					recheckDigest := world.ComputeRecheckDigest(digest, request.inboxBacklog)
+					recheckDigest := request.computeRecheckDigest(digest)
 					task.cancel, maySend = cancel, table.BeginCall(task.Task, recheckDigest)
 				})
 			}
@@ -227,7 +229,7 @@ func (task *task) encodeRecord(request *request, result *model.Result) (encoded 
 		Public: world.Value{Step: task.Step, Bytes: result.Public},
 		Output: result.Output, InputDigest: result.InputDigest, Latency: result.Latency, Usage: result.Usage,
 		Idle: result.Idle, Attributes: result.EncodedAttributes, ZeroCounters: result.ZeroCounters,
-		Send: result.EncodedSend, InboxBacklog: request.inboxBacklog,
+		Send: result.EncodedSend, InboxBacklog: request.inboxBacklog, Inputs: request.receipt,
 	}
 	if task.settings.GetSpec().HasBirths() {
 		record.ID, record.IsRemoved = []byte(request.Agent.ID), result.IsRemoved

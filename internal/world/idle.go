@@ -51,11 +51,11 @@ func (path Path) IsValid(start Position) bool {
 type Wake uint8
 
 const (
-	// WakeOnChange ends the period at a due message, a new neighbor or a neighbor's new public value.
+	// WakeOnChange ends the period at a due message or input, a new neighbor or a neighbor's new public value.
 	WakeOnChange Wake = iota
 	// WakeNever lets the period run to its end.
 	WakeNever
-	// WakeOnMessage ends the period only at a due message.
+	// WakeOnMessage ends the period only at a due message or input.
 	WakeOnMessage
 )
 

@@ -36,6 +36,8 @@ type Request struct {
 	HasLookahead bool
 	Inbox        []InboxMessage
 	Totals       Counters
+	// Inputs is in key order. The body has it unless it is empty.
+	Inputs []ExternalInput
 }
 
 // AppendRequest appends the request body of the model protocol. Stored digests
@@ -53,7 +55,7 @@ func appendRequestSuffix(buffer []byte, request *Request) []byte {
 	if request.HasLookahead {
 		buffer = request.Totals.AppendJSON(append(appendInbox(buffer, request.Inbox), `,"totals":`...))
 	}
-	return append(buffer, '}')
+	return append(appendInputs(buffer, request.Inputs), '}')
 }
 
 func appendRequestPrefix(buffer []byte, request *Request) []byte {

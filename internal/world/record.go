@@ -40,6 +40,8 @@ type Record struct {
 	// InboxBacklog is the first due message that did not fit in the call's inbox. Its Step is 0 if there is none.
 	// With births, its Agent is the message's ordinal among those of its step, and its SendIndex is 0.
 	InboxBacklog MessageKey
+	// Inputs is the zero value unless the call has received an input.
+	Inputs InputReceipt
 	// ZeroCounters has the counters that the response set to 0. Attributes omits them, but the response is invalid in
 	// a fork without their names.
 	ZeroCounters CounterSet
@@ -123,8 +125,9 @@ const (
 	sectionLimit
 
 	sectionError  = 1 << 34
+	sectionInputs = 1 << 36
 	sectionID     = 1 << 38
-	knownSections = sectionLimit - 1 | sectionError | sectionID
+	knownSections = sectionLimit - 1 | sectionError | sectionInputs | sectionID
 
 	// sectionCompressed is not in knownSections, so code that cannot decompress never takes a value for absent.
 	sectionCompressed = 1 << 37
@@ -193,6 +196,11 @@ var ErrMalformedRecord = errors.New("malformed record encoding")
 //
 //	field     the parent's id, the error, or the agent's id
 //
+// With sectionInputs:
+//
+//	8 bytes   digest of the inputs, little endian
+//	uvarint   required count, and the backlog's step, index and birth step
+//
 // With sectionCompressed, where the fields of the values in the frame are absent:
 //
 //	uvarint   size of the private value, of the delta and of the output in the frame
@@ -222,6 +230,9 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	}
 	if record.ZeroCounters != 0 {
 		header |= sectionZeroCounters
+	}
+	if record.Inputs.RequiredCount > 0 {
+		header |= sectionInputs
 	}
 	if record.IsSkipped() {
 		header |= sectionError
@@ -284,6 +295,11 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	}
 	if header&sectionID != 0 {
 		buffer = appendField(buffer, record.ID)
+	}
+	if backlog := &record.Inputs.Backlog; header&sectionInputs != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, record.Inputs.Digest)
+		buffer = appendNumbers(buffer, int64(record.Inputs.RequiredCount), int64(backlog.Step), int64(backlog.Index),
+			int64(backlog.BirthStep))
 	}
 	if values := &record.Compressed; header&sectionCompressed != 0 {
 		buffer = appendNumbers(buffer, int64(values.PrivateBytes), int64(values.DeltaBytes), int64(values.OutputBytes))
@@ -373,6 +389,9 @@ func decodeRecord(batch []byte, record *Record, allowedSections uint64) (remaini
 	}
 	if header&sectionID != 0 {
 		record.ID = decoder.readField()
+	}
+	if record.Inputs = (InputReceipt{}); header&sectionInputs != 0 {
+		decoder.readInputsSection(record)
 	}
 	record.Compressed = CompressedValues{}
 	if header&sectionCompressed != 0 {

@@ -31,6 +31,8 @@ func (record *Record) findStoredFormError(firstStep Step) error {
 		return errors.New("is reused, but is idle, is initial or has usage")
 	case (record.Send != nil || record.InboxBacklog.Step > 0) && (record.IsSpan() || record.Step == firstStep):
 		return errors.New("has messages or an inbox backlog, but is idle or initial")
+	case record.Inputs.RequiredCount > 0 && (record.IsSpan() || record.Step == firstStep || record.IsBirth()):
+		return errors.New("has received inputs, but is idle, is initial or is a birth")
 	case record.IsSkipped() && (record.Idle.IsDeclared() || record.Step == firstStep || record.ReusedFrom != nil):
 		return errors.New("is skipped, but is idle, is initial or is reused")
 	case record.IsSkipped() && (len(record.Error) > MaxErrorBytes || !utf8.Valid(record.Error)):

@@ -85,8 +85,9 @@ func TestForksApplyTheirOwnLookaheadAndAgents(t *testing.T) {
 	refused.startSubmit(origin.writeEditedFork(path, 3), dropNames...).requireExit(2, `agent "ada"`, "counter_names")
 	refused.startSubmit(origin.writeEditedFork(path, 5), dropNames...).requireExit(2, "totals of step 3")
 	refused.startSubmit(origin.writeEditedFork(path, 7), dropAll...).requireExit(2, "undelivered", "lookahead")
-	refused.startSubmit(origin.writeEditedFork(path, 2, removeAda, removeCy), dropAll...).
-		requireExit(2, `wake "message"`, "lookahead")
+	waiting := origin.cluster.submitRun(t, origin.writeEditedFork(path, 2, removeAda, removeCy), dropAll...)
+	waiting.waitAndExport()
+	require.NotContains(t, waiting.fetchBody(""), `"idle_steps":0,`, `a period with wake "message" needs no lookahead`)
 	refused.startSubmit(origin.writeEditedFork(path, 2, removeCy, `{"id":"bo","follows":["cy"]}`)).
 		requireExit(2, "edits.jsonl:2: ", `"cy"`)
 	origin.cluster.submitRun(t, origin.writeEditedFork(path, 6), dropNames...).waitAndExport()

@@ -103,7 +103,8 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 	if record.ReusedFrom != nil {
 		request.Run = string(record.ReusedFrom)
 	}
-	cause = cmp.Or(checkDigest(&batch.input, record), moveCause, checkEffects(verifier.effects, record))
+	cause = cmp.Or(checkDigest(&batch.input, record), moveCause, checkEffects(verifier.effects, record),
+		compareReceipts(record.Inputs, batch.input.Receipt))
 	if cause != "" || !checked.callsModel && !record.IsSkipped() {
 		return cause, nil
 	}

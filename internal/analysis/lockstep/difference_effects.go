@@ -35,8 +35,8 @@ func checkEffects(effects *Effects, record *world.Record) string {
 		backlog.Agent, backlog.SendIndex = record.InboxBacklog.Agent, record.InboxBacklog.SendIndex
 	}
 	switch {
-	case effects.lookahead == 0 && (len(record.Send) > 0 || record.Idle.Wake == world.WakeOnMessage):
-		return "sends or waits for a message, but the run has no lookahead"
+	case effects.lookahead == 0 && len(record.Send) > 0:
+		return "sends a message, but the run has no lookahead"
 	case record.Idle.ElapsedStepCount != 0:
 		return fmt.Sprintf("declares an idle period that began %d steps earlier", record.Idle.ElapsedStepCount)
 	case record.InboxBacklog != backlog:

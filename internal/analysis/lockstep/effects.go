@@ -32,6 +32,7 @@ type Effects struct {
 	attributes []world.Attributes
 	// mailboxes holds each recipient's undelivered messages in inbox order. No entry is empty.
 	mailboxes map[world.AgentIndex][]Message
+	inputs    inputQueues
 	// totals holds those of at most lookahead steps. The last is that of step-1.
 	totals []world.Counters
 
@@ -64,7 +65,7 @@ func newEmptyEffects(config *Config, ids world.AgentIDs) *Effects {
 	return &Effects{
 		lookahead: config.Rules.Lookahead, firstStep: config.FirstStep, step: config.FirstStep, ids: ids,
 		mailboxes: map[world.AgentIndex][]Message{}, totals: slices.Clip(config.EarlierTotals),
-		sent: slices.Clip(config.CarriedMessages), bodies: config.Bodies,
+		sent: slices.Clip(config.CarriedMessages), bodies: config.Bodies, inputs: newInputQueues(config.Inputs),
 	}
 }
 
@@ -98,6 +99,7 @@ func (effects *Effects) AddRecord(record *world.Record) {
 // EndStep applies the records that have been added, and so advances the queries by one step.
 func (effects *Effects) EndStep() {
 	for _, agent := range effects.calledRecipients {
+		effects.inputs.deliver(effects.ids[agent], effects.step)
 		inbox, _ := effects.GetInbox(agent)
 		for _, message := range inbox {
 			effects.bodies.release(&message)
@@ -133,6 +135,7 @@ func sumCounters(attributes []world.Attributes) world.Counters {
 // clone requires that no record has been added since EndStep.
 func (effects *Effects) clone() *Effects {
 	cloned := *effects
+	cloned.inputs = effects.inputs.clone()
 	cloned.totals, cloned.mailboxes = slices.Clip(effects.totals), map[world.AgentIndex][]Message{}
 	for agent, mailbox := range effects.mailboxes {
 		cloned.mailboxes[agent] = slices.Clip(mailbox)
@@ -163,10 +166,11 @@ func (effects *Effects) isDue(message *Message) bool {
 	return message.Key.Step+effects.lookahead <= effects.step
 }
 
-// HasDueMessage reports whether a call of the agent would have a message in its inbox.
+// HasDueMessage reports whether a call of the agent would have a message in its inbox, or an input.
 func (effects *Effects) HasDueMessage(agent world.AgentIndex) bool {
 	mailbox := effects.mailboxes[agent]
-	return len(mailbox) > 0 && effects.isDue(&mailbox[0])
+	return len(mailbox) > 0 && effects.isDue(&mailbox[0]) ||
+		effects.inputs.hasDueInput(effects.ids[agent], effects.step)
 }
 
 // GetInbox returns the messages that a call of the agent receives. backlog is the first due one that does not fit,

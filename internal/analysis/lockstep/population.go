@@ -20,6 +20,7 @@ type Population struct {
 	firstSteps map[string]world.Step
 	// mailboxes holds the undelivered messages of the living agents, in inbox order.
 	mailboxes map[string][]Message
+	inputs    inputQueues
 	// totals holds those of at most lookahead steps. The last is that of current.
 	totals []world.Counters
 	// callCount is the number of calls that VerifyStep has checked.
@@ -40,7 +41,7 @@ type frame struct {
 func NewPopulation(config Config, records []world.Record) *Population {
 	population := &Population{
 		config: config, firstSteps: map[string]world.Step{}, mailboxes: map[string][]Message{},
-		totals: slices.Clip(config.EarlierTotals),
+		totals: slices.Clip(config.EarlierTotals), inputs: newInputQueues(config.Inputs),
 	}
 	for _, id := range config.InheritedIDs {
 		population.firstSteps[id] = config.FirstStep
@@ -90,13 +91,17 @@ func (population *Population) applyStep(step world.Step, records []world.Record)
 	for index := range records {
 		record, id, period := &records[index], next.ids[index], records[index].Idle
 		switch {
-		case previous == nil || record.IsBirth():
+		case previous == nil:
 			population.firstSteps[id] = step
+		case record.IsBirth():
+			population.firstSteps[id] = step
+			population.inputs.addChild(id, step)
 		case record.IsSpan():
 			rank, _ := previous.ids.FindIndex(id)
 			period = previous.periods[rank]
 			_, period.Path = period.Path.Follow(record.Position, 1)
 		default:
+			population.inputs.deliver(id, step)
 			inbox, _ := population.getInbox(id)
 			population.mailboxes[id] = population.mailboxes[id][len(inbox):]
 		}
@@ -160,7 +165,8 @@ func (population *Population) isIdle(rank world.AgentIndex) bool {
 	if isCovered := period.Covers(current.step + 1); !isCovered || period.NeverWakes() {
 		return isCovered
 	}
-	if inbox, _ := population.getInbox(current.ids[rank]); len(inbox) > 0 {
+	inbox, _ := population.getInbox(current.ids[rank])
+	if len(inbox) > 0 || population.inputs.hasDueInput(current.ids[rank], current.step+1) {
 		return false
 	}
 	if period.Wake == world.WakeOnMessage || previous == nil {
@@ -203,6 +209,7 @@ func (population *Population) BuildInput(input *Input, rank world.AgentIndex) {
 	if request.HasLookahead {
 		request.Totals = population.totals[0]
 	}
+	request.Inputs, input.Receipt = population.inputs.getReceived(request.Agent.ID, request.Step)
 	input.Request = request
 }
 
@@ -264,7 +271,7 @@ func buildFamily(previous *world.Record, input *Input, result *Result) []world.R
 		Public:   replaceValue(previous.Public, agent.Public), Private: replaceValue(previous.Private, agent.Private),
 		Output: result.Output, InputDigest: input.hasher.ComputeDigest(request), Idle: result.Idle,
 		Attributes: agent.Attributes.EncodeWithIDs(), Send: world.EncodeEnvelopes(agent.ID, result.Send),
-		InboxBacklog: input.InboxBacklog, IsRemoved: result.IsRemoved,
+		InboxBacklog: input.InboxBacklog, Inputs: input.Receipt, IsRemoved: result.IsRemoved,
 	}
 	family := []world.Record{parent}
 	for index, child := range result.Spawn {
@@ -283,8 +290,8 @@ func (population *Population) checkResult(request *world.Request, result *Result
 		return "is a removal, but declares idle steps"
 	case len(result.Spawn) > world.MaxSpawnCount:
 		return fmt.Sprintf("has %d children", len(result.Spawn))
-	case rules.Lookahead == 0 && (len(result.Send) > 0 || result.Idle.Wake == world.WakeOnMessage):
-		return "sends or waits for a message, but the run has no lookahead"
+	case rules.Lookahead == 0 && len(result.Send) > 0:
+		return "sends a message, but the run has no lookahead"
 	}
 	var childIDs, names []string
 	addFollows := func(attributes *world.NamedAttributes) {

@@ -144,6 +144,8 @@ func compareRecords(saved, expected *world.Record) string {
 	case saved.InboxBacklog != expected.InboxBacklog && !saved.IsSpan():
 		return fmt.Sprintf("saved inbox backlog is %s, but in lockstep it is %s",
 			describeBacklog(saved.InboxBacklog), describeBacklog(expected.InboxBacklog))
+	case saved.Inputs != expected.Inputs && !saved.IsSpan():
+		return compareReceipts(saved.Inputs, expected.Inputs)
 	}
 	expected.Error = saved.Error
 	id := string(saved.ID)

@@ -24,6 +24,8 @@ type Config struct {
 	FirstStep world.Step
 	// CarriedMessages holds those that are undelivered after FirstStep. Each recipient's are in inbox order.
 	CarriedMessages []Message
+	// Inputs holds the external inputs that are undelivered after FirstStep, in any order.
+	Inputs []world.ExternalInput
 	// InheritedIDs are the valid names of a Population besides those of its agents.
 	InheritedIDs []string
 	// Bodies may be set only for a Verifier. Each of CarriedMessages must then be a result of its Keep.
@@ -165,6 +167,8 @@ type Input struct {
 	Request world.Request
 	// InboxBacklog is that of the call's record.
 	InboxBacklog world.MessageKey
+	// Receipt is that of the call's record.
+	Receipt world.InputReceipt
 
 	buffers NeighborBuffers
 	hasher  world.RequestHasher
@@ -196,6 +200,7 @@ func (snapshot *Snapshot) BuildInput(input *Input, agent world.AgentIndex) {
 		Agent: snapshot.Agents[agent], Neighbors: neighbors,
 		HasLookahead: effects.lookahead > 0, Inbox: inbox, Totals: effects.GetTotals(),
 	}
+	input.Request.Inputs, input.Receipt = effects.inputs.getReceived(snapshot.getID(agent), snapshot.Step+1)
 	input.Request.Agent.Attributes = effects.GetAttributes(agent).ResolveIDs(snapshot.getID)
 }
 

@@ -21,6 +21,9 @@ import (
 // submitFrameBytes leaves room for one agent of the maximum size below api.MaxFrameBytes.
 const submitFrameBytes = 1 << 20
 
+// inputOverheadBytes keeps a frame of small inputs from becoming a log entry that delays other runs.
+const inputOverheadBytes = 256
+
 const inheritedIDsPerChunk = 1000
 
 // maxFrameInterval keeps an upload alive while a scan of messages waits or finds few. Both ends drop a silent upload.
@@ -33,16 +36,17 @@ func (client *Client) SubmitRun(
 	allowModelChange bool, explicitKeys ...string,
 ) (*api.Submission, error) {
 	header := &pb.SubmitRequest{Spec: spec, AllowModelChange: allowModelChange, ExplicitKeys: explicitKeys}
-	return client.SubmitRunWithMessages(ctx, id, header, agents, nil)
+	return client.SubmitRunWithScans(ctx, id, header, agents, nil, nil)
 }
 
 // MessageScan passes the messages that a fork carries to visit, which may retain them. Each call begins at the first.
 type MessageScan func(visit func(*pb.Message) error) error
 
-// SubmitRunWithMessages is SubmitRun for a fork. It uploads the messages while scanMessages, unless nil, reads them.
+// SubmitRunWithScans is SubmitRun with messages and inputs. It uploads them while each scan, unless nil, reads them.
 // header has the fields of the first frame, without agents, and all inherited ids.
-func (client *Client) SubmitRunWithMessages(
-	ctx context.Context, id string, header *pb.SubmitRequest, agents []world.Agent, scanMessages MessageScan,
+func (client *Client) SubmitRunWithScans(
+	ctx context.Context, id string, header *pb.SubmitRequest, agents []world.Agent,
+	scanMessages MessageScan, scanInputs InputScan,
 ) (*api.Submission, error) {
 	control := newControl(id)
 	control.writeCondition = func(body io.Writer, condition *pb.ControlCondition) error {
@@ -53,13 +57,15 @@ func (client *Client) SubmitRunWithMessages(
 		method: http.MethodPut, path: buildRunPath(api.RunReference{ID: id}, ""),
 		maxRestartCount: maxTransferRestartCount, control: control,
 		writeBody: func(body io.Writer) error {
-			return writeSubmission(body, proto.CloneOf(header), agents, scanMessages)
+			return writeSubmission(body, proto.CloneOf(header), agents, scanMessages, scanInputs)
 		},
 	})
 }
 
-// writeSubmission adds the agents and then the messages to frame, and continues in a new frame whenever it is full.
-func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Agent, scanMessages MessageScan) error {
+// writeSubmission adds the agents, messages and inputs to frame, and continues in a new frame whenever it is full.
+func writeSubmission(
+	body io.Writer, frame *pb.SubmitRequest, agents []world.Agent, scanMessages MessageScan, scanInputs InputScan,
+) error {
 	spec := frame.GetSpec()
 	if slices.ContainsFunc(agents, func(agent world.Agent) bool { return spec.CouldSpawn(agent.ID) }) {
 		spec.HasInitialChildIds = true
@@ -94,20 +100,34 @@ func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Age
 			frame.InheritedIds = append(frame.InheritedIds, chunk...)
 		}
 	}
-	if writeErr == nil && scanMessages != nil {
+	if writeErr == nil && (scanMessages != nil || scanInputs != nil) {
 		var mutex sync.Mutex // It guards the frame and writeErr.
 		stop := callPeriodically(maxFrameInterval, func() {
 			mutex.Lock()
 			defer mutex.Unlock()
 			flushFrame()
 		})
-		err := scanMessages(func(message *pb.Message) error {
+		addEntry := func(entry proto.Message, appendToFrame func()) error {
 			mutex.Lock()
 			defer mutex.Unlock()
-			reserveBytes(message)
-			frame.CarriedMessages = append(frame.CarriedMessages, message)
+			reserveBytes(entry)
+			appendToFrame()
 			return writeErr
-		})
+		}
+		var err error
+		if scanMessages != nil {
+			err = scanMessages(func(message *pb.Message) error {
+				return addEntry(message, func() { frame.CarriedMessages = append(frame.CarriedMessages, message) })
+			})
+		}
+		if scanInputs != nil && err == nil {
+			err = scanInputs(func(input world.ExternalInput) error {
+				encoded := pb.NewExternalInput(input)
+				return addEntry(encoded, func() {
+					frame.Inputs, frameBytes = append(frame.Inputs, encoded), frameBytes+inputOverheadBytes
+				})
+			})
+		}
 		stop()
 		if err != nil && writeErr == nil { // The scan has made its own retries.
 			return permanentError{err}

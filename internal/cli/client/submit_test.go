@@ -33,7 +33,7 @@ func TestMessagesAreUploadedDuringTheirScanAndAFailedScanAbortsTheBody(t *testin
 		}
 		return errScan
 	}
-	_, err := client.SubmitRunWithMessages(t.Context(), "fork", &pb.SubmitRequest{}, nil, scanMessages)
+	_, err := client.SubmitRunWithScans(t.Context(), "fork", &pb.SubmitRequest{}, nil, scanMessages, nil)
 	require.ErrorIs(t, err, errScan)
 	require.Len(t, (<-firstFrame).GetCarriedMessages(), submitFrameBytes/world.MaxMessageBodyBytes)
 	require.ErrorIs(t, <-bodyErrors, io.ErrUnexpectedEOF)
@@ -51,7 +51,7 @@ func TestUploadContinuesWhileTheScanOfMessagesIsSilent(t *testing.T) {
 		}
 	})
 	client.inactivityTimeout = time.Minute
-	_, err := client.SubmitRunWithMessages(t.Context(), "fork", &pb.SubmitRequest{}, nil,
+	_, err := client.SubmitRunWithScans(t.Context(), "fork", &pb.SubmitRequest{}, nil,
 		func(func(*pb.Message) error) error {
 			select {
 			case <-hasTwoFrames:
@@ -59,6 +59,6 @@ func TestUploadContinuesWhileTheScanOfMessagesIsSilent(t *testing.T) {
 			case <-time.After(30 * time.Second):
 				return errors.New("the server received no second frame")
 			}
-		})
+		}, nil)
 	require.ErrorIs(t, err, errScan)
 }

@@ -98,9 +98,6 @@ func (snapshot *Snapshot) CheckIdlePeriods(rules world.Rules, agents []world.Age
 		if agent.Idle == nil {
 			continue
 		}
-		if agent.Idle.Wake == world.WakeOnMessage {
-			return fmt.Errorf(`agent %q is idle with wake "message", which needs lookahead`, agent.ID)
-		}
 		if path, _ := walkingRules.TrimPath(agent.Position, agent.Idle); len(path) < len(agent.Idle.Path) {
 			return fmt.Errorf("agent %q has an idle path that exceeds max_speed, which needs lookahead", agent.ID)
 		}

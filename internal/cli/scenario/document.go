@@ -41,6 +41,10 @@ type document struct {
 			Count int `json:"count"`
 		} `json:"generate"`
 	} `json:"agents"`
+	Inputs struct {
+		File string `json:"file"`
+		List string `json:"list"`
+	} `json:"inputs"`
 	From  *Origin      `json:"from"`
 	Model modelSection `json:"model"`
 
@@ -102,7 +106,7 @@ var (
 	}
 	exclusiveKeys = [][2]string{
 		{"agents.file", "agents.generate"}, {"agents.file", agentListKey}, {agentListKey, "agents.generate"},
-		{"agents", "from"}, {"model.url", "model.urls"},
+		{"agents", "from"}, {"model.url", "model.urls"}, {"inputs.file", inputListKey},
 	}
 )
 

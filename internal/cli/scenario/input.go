@@ -39,7 +39,7 @@ func ReadInput(path string) (input Input, err error) {
 func (input Input) resolvePath(key, path string) (string, error) {
 	switch {
 	case input.Directory == "":
-		return "", settings.NewKeyError(key, "a server reads no file; send agents.list, or use outstep submit")
+		return "", settings.NewKeyError(key, "a server reads no file; send a list instead, or use outstep submit")
 	case filepath.IsAbs(path):
 		return path, nil
 	default:

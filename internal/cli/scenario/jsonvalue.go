@@ -13,7 +13,7 @@ const changedParamsKey = "param_changes.params"
 
 // jsonValueKeys are the keys that take any value, which the spec holds as compact JSON text.
 var jsonValueKeys = map[string]bool{
-	"params": true, changedParamsKey: true, "model.openai.extra_body": true, agentListKey: true,
+	"params": true, changedParamsKey: true, "model.openai.extra_body": true, agentListKey: true, inputListKey: true,
 }
 
 // isInJSONValue reports whether key is one of jsonValueKeys, or below one.
@@ -33,7 +33,7 @@ func (decoder nodeDecoder) encodeJSONValue(key string, node *yaml.Node) (string,
 		return "", err
 	}
 	encoded := strings.TrimSuffix(text.String(), "\n")
-	if len(encoded) > maxJSONValueBytes && key != agentListKey {
+	if len(encoded) > maxJSONValueBytes && key != agentListKey && key != inputListKey {
 		return "", decoder.newError(key, node, "has %d bytes as JSON; the limit is %d", len(encoded), maxJSONValueBytes)
 	}
 	return encoded, nil

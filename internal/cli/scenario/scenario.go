@@ -24,6 +24,8 @@ type Scenario struct {
 	Agents []world.Agent
 	From   *Origin
 	Edits  *Edits
+	// Inputs is nil if the scenario has no list of its own.
+	Inputs *InputList
 	// TimeScale, RedrawShare and Backend configure a stub process that is started for the run.
 	TimeScale, RedrawShare float64
 	Backend                backend.Settings
@@ -85,6 +87,9 @@ func (input Input) Parse(overrides ...string) (*Scenario, error) {
 		}
 	} else if err == nil && keys.hasKey("from.edits") {
 		err = settings.NewKeyError("from.edits", "is empty; name a file, or set it to null to fork without edits")
+	}
+	if err == nil {
+		scenario.Inputs, err = document.loadInputs(input, keys, scenario)
 	}
 	if invalid, ok := errors.AsType[*settings.KeyError](err); ok {
 		return nil, fmt.Errorf("%s: %w", keys.locateKey(invalid.Key), err)

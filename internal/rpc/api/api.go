@@ -83,6 +83,7 @@ type RunStatus struct {
 	IdleSteps        int64         `json:"idle_steps"`
 	ReusedSteps      int64         `json:"reused_steps"`
 	SkippedSteps     int64         `json:"skipped_steps"`
+	InputCount       int32         `json:"input_count,omitzero"`
 	FirstStep        world.Step    `json:"first_step"`
 	Width            int64         `json:"width"`
 	Height           int64         `json:"height"`

@@ -75,6 +75,8 @@ const (
 	Unavailable
 	// VersionConflict means that the request's control version is no longer current.
 	VersionConflict
+	// InvalidArgument means that the request contradicts an earlier one.
+	InvalidArgument
 )
 
 // Refusal is the error of a request that was not carried out.

@@ -146,6 +146,7 @@ func (core *Core) endControl(request *controlRequest, reply Reply) {
 }
 
 func (event RequestAbandoned) applyTo(core *Core) {
+	core.abandonInputRequest(event.Request)
 	hasID := func(request *controlRequest) bool { return request.id == event.Request }
 	if index := slices.IndexFunc(core.pendingControls, hasID); index >= 0 {
 		refusal := catalog.NewRefusal(catalog.Unavailable, "the client has abandoned the request")

@@ -79,12 +79,16 @@ type Core struct {
 	regionNodes  []uint64
 	regionPolicy RegionPolicy
 
+	// cappedRuns have a step cap that can change without an event.
+	cappedRuns []*activeRun
+
 	requestState
 	controlState
 	rosterState
 	sessionState
 	barrierState
 	ledgerState
+	inputRequestState
 }
 
 // New returns a Core that continues the unfinished operations of earlier coordinators.
@@ -103,6 +107,7 @@ func New(config Config) *Core {
 		sessionState: newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}
 	core.dispatcher.Executor, core.dispatcher.ReportPolicy = config.Execution.Executor, config.ReportPolicy
+	core.activeInputKeys = map[inputRequestKey]bool{}
 	var completedUIDs []world.RunUID
 	for _, uid := range core.catalog.ListUIDs() {
 		switch entry := core.catalog.Get(uid); {
@@ -156,6 +161,8 @@ func (core *Core) Decide(now time.Duration) Output {
 	core.executeDecisions(core.dispatcher.Decide(now))
 	core.startReloads()
 	core.startLookups()
+	core.updateWatchedCaps()
+	core.answerInputRequests()
 	core.endDrainedSessions()
 	core.sendBarrier()
 	core.saveRoster()
@@ -170,7 +177,7 @@ func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
 	if core.output.Err != nil || core.needsDecision {
 		return 0, true
 	}
-	deadline, ok = core.dispatcher.GetDeadline()
+	deadline, ok = core.addPaceDeadlines(core.dispatcher.GetDeadline())
 	if len(core.absentWorkers) > 0 && (!ok || core.nextExpiry < deadline) {
 		deadline, ok = core.nextExpiry, true
 	}

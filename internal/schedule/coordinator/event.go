@@ -51,12 +51,13 @@ type (
 	// OperationEnded reports the end of an Operation. A Follow always ends with an error.
 	OperationEnded struct {
 		Operation OperationID
-		Progress  *pb.Progress     // of ReadLineage
-		IDs       []string         // of ReadIDs
-		Mirror    *Mirror          // of Load
-		Lookups   LookupResult     // of LookUp
-		Report    *pb.RegionReport // of UpdateRegion
-		Input     *pb.KeptInput    // of ReadInput
+		Progress  *pb.Progress          // of ReadLineage
+		IDs       []string              // of ReadIDs
+		Mirror    *Mirror               // of Load
+		Lookups   LookupResult          // of LookUp
+		Report    *pb.RegionReport      // of UpdateRegion
+		Input     *pb.KeptInput         // of ReadInput
+		Inputs    *pb.ExternalInputList // of ReadInputs
 		Err       error
 	}
 )

@@ -21,6 +21,7 @@ type SavedStep struct {
 	Attributes      world.Attributes
 	Send            world.SentMessages
 	InboxBacklog    world.MessageKey
+	InputBacklog    world.InputCursor
 	// Latency is 0 if unknown.
 	Latency time.Duration
 	// Only a run with births has these.
@@ -44,7 +45,7 @@ func AppendSteps(steps []SavedStep, batch []byte) (_ []SavedStep, err error) {
 		record.Idle.Path = bytes.Clone(record.Idle.Path)
 		steps = append(steps, SavedStep{
 			record.AgentStep, record.Position, public, private, record.IdleStepCount, record.Idle,
-			record.Attributes, record.Send, record.InboxBacklog, record.Latency,
+			record.Attributes, record.Send, record.InboxBacklog, record.Inputs.Backlog, record.Latency,
 			record.ID, record.IsBirth(), record.IsRemoved,
 		})
 	}
@@ -244,6 +245,7 @@ func (view *shardView) acceptSteps(
 		update := boardUpdate{
 			AgentStep: last, state: values.addStep(saved), latency: saved.Latency, isSpan: saved.IdleStepCount > 0,
 		}
+		values.inputs.addCursor(saved)
 		if values.remote.agents != nil || saved.Attributes != nil {
 			update.attributes = values.addRemoteEffects(saved)
 		}
@@ -271,6 +273,9 @@ func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (mi
 	load := run.load
 	apply := func(update boardUpdate) string {
 		mismatch := update.applyTo(run.schedule)
+		if load.values.inputs.count > 0 && mismatch == "" {
+			load.values.inputs.wakeAfterStep(load.board, &update)
+		}
 		run.schedule.SetFetchesPrivate(update.Agent, load.values.agents[update.Agent].private.Bytes == nil)
 		run.lastSaveTime = core.now
 		return mismatch
@@ -319,6 +324,7 @@ func (core *Core) observeProgress(run *activeRun) {
 	if run.load.board.NeedsReload() {
 		core.requestReload(run, errFollowedStateDiscarded)
 	}
+	core.updateStepCap(run)
 	progress := run.load.sumProgress()
 	run.schedule.SetProgress(progress)
 	run.cache.observeProgress(progress, int32(run.load.board.CountLiving()))

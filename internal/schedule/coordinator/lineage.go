@@ -67,6 +67,7 @@ func CheckLineageSubset(spec *pb.RunSpec, shards map[int]*pb.Progress) *Inconsis
 			}
 		}
 	}
+	found.addLostInputs(spec, shards)
 	if found.Cause == "" {
 		return nil
 	}

@@ -58,6 +58,10 @@ type load struct {
 	board *scoreboard.Scoreboard
 	// operationIDs has its operations in ascending order, and may have ended ones.
 	operationIDs []OperationID
+	inherited    inheritedSteps
+	pace         stepPace
+	// hasSettled is set by observeSettlement, and cleared when the run gets regions.
+	hasSettled bool
 	// hasNewProgress is set while the run is in Core.advancedRuns.
 	hasNewProgress bool
 	// keepsHistories is set once an earlier load has seen a follows.
@@ -103,7 +107,8 @@ func (core *Core) compareLineages(run *activeRun) {
 	core.readLineages(run.load, run.uid, func(shards []*pb.Progress) {
 		hasChanged := false
 		for shard, progress := range shards {
-			hasChanged = hasChanged || progress.GetOpening() != feeds[shard].progress.GetOpening()
+			hasChanged = hasChanged || progress.GetOpening() != feeds[shard].progress.GetOpening() ||
+				progress.GetInputs().GetCount() != feeds[shard].progress.GetInputs().GetCount()
 			feeds[shard].progress = progress
 		}
 		switch found := CheckLineages(run.description.GetSpec(), shards); {
@@ -211,6 +216,7 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 	load.values.moveToBudgets(&core.valueBudgets)
 	run.schedule.FinishLoad(mirror.prepared)
 	run.closeInheritedSteps()
+	run.inheritSteps(mirror)
 	core.lowerModelChanges(run)
 	for shard := range load.feeds {
 		core.followShard(run, shard, mirror.knownClocks[shard])

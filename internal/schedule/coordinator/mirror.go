@@ -54,7 +54,7 @@ func NewMirror(config MirrorConfig) *Mirror {
 	firstStep := getFirstLoadedStep(config.Spec, config.MinStep)
 	agentCount := int(config.Spec.GetAgentCount())
 	values := newValueTable(new(config.budgets), agentCount, firstStep, world.Step(config.Spec.GetSteps()))
-	values.pathMargin = 2*world.Step(config.Spec.GetMaxSkew()) + 1
+	values.pathMargin = 2*config.Spec.GetRules().MaxSkew + 1
 	values.prefixMoveCount = values.pathMargin + cmp.Or(config.pathPolicy, defaultPathPolicy).StepsPerLoad +
 		max(config.MinStep-1-firstStep, 0)
 	values.remote = newRemoteTable(config.Spec, firstStep)
@@ -193,6 +193,7 @@ func (mirror *Mirror) Finish(load Operation) error {
 		// checkCut derives idle steps, so this precedes it. A clock is higher only after a rollback of the catalog.
 		board.SetLastStep(min(max(load.PauseStep, board.GetHighestClock()), board.GetLastStep()))
 	}
+	mirror.finishInputs(load)
 	if mirror.inconsistency == nil {
 		mirror.inconsistency = checkCut(board, ids, len(mirror.shards))
 	}

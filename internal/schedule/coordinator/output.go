@@ -49,6 +49,9 @@ type Task struct {
 	Neighbors     []world.Neighbor
 	// Remote may be nil.
 	Remote *world.RemoteInput
+	// These are the fields of pb.Task.
+	InputCursor   *pb.InputCursor
+	MinInputCount int32
 	// list, unless nil, and publics yield Neighbors in CompleteTasks.
 	list    scoreboard.NeighborList
 	publics publicTable
@@ -89,34 +92,38 @@ const (
 	UpdateRegion
 	// ReadInput answers Input with a saved call of Entry, or nil.
 	ReadInput
+	// ReadInputs passes InputsRequest to shard 0.
+	ReadInputs
 )
 
 // Operation is one attempt at a request to a shard or a region.
 type Operation struct {
-	ID          OperationID
-	Kind        OperationKind
-	Shard       int
-	Run         world.RunUID
-	FirstStep   world.Step
-	KnownClocks []byte // of pb.FollowRequest
-	Command     *pb.Command
-	Mirror      MirrorConfig
-	IDs         []string
-	Batch       *LookupBatch
-	Entry       *pb.Run
-	Input       dispatch.InputRead
-	Node        uint64
-	Update      *pb.RegionUpdate
-	PauseStep   world.Step // of pb.Run
+	ID            OperationID
+	Kind          OperationKind
+	Shard         int
+	Run           world.RunUID
+	FirstStep     world.Step
+	KnownClocks   []byte // of pb.FollowRequest
+	Command       *pb.Command
+	Mirror        MirrorConfig
+	IDs           []string
+	Batch         *LookupBatch
+	Entry         *pb.Run
+	Input         dispatch.InputRead
+	InputsRequest *pb.ReadInputsRequest
+	Node          uint64
+	Update        *pb.RegionUpdate
+	PauseStep     world.Step // of pb.Run
 	// FailureCount is the number of consecutive failed attempts, for which the driver backs off first.
 	FailureCount int
 }
 
 // Reply answers a request.
 type Reply struct {
-	Request RequestID
-	Run     *pb.Run
-	Rewind  *pb.RewindResponse
+	Request   RequestID
+	Run       *pb.Run
+	Rewind    *pb.RewindResponse
+	InputStep world.Step
 	// Err is a *catalog.Refusal, or the error of UpdateRequested.Edit.
 	Err error
 }

@@ -93,7 +93,7 @@ func listRegionNodes(event DisksMeasured) []uint64 {
 // updateRegions precedes each decision of the dispatcher.
 func (core *Core) updateRegions() {
 	for _, run := range core.largeRuns {
-		if run.load.phase != phaseLoaded {
+		if run.load.phase != phaseLoaded || run.excludesRegions() {
 			continue
 		}
 		// Hedging and prediction search the index, and serve runs that wait for the model.
@@ -166,7 +166,7 @@ func (core *Core) createRegions(run *activeRun) {
 	for index := range partition.CountRegions() {
 		run.regions = append(run.regions, &region{id: core.random.Uint64(), node: nodes[index%len(nodes)]})
 	}
-	run.intervalCount, run.failedNode = 0, 0
+	run.intervalCount, run.failedNode, run.load.hasSettled = 0, 0, false
 	core.logger.Info("regions created", "run", run.description.GetName(), "count", len(run.regions))
 }
 

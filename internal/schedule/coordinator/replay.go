@@ -19,7 +19,7 @@ func (task *Task) keepInput() {
 	if task.NeedsCompletion() {
 		neighbors = task.list.AppendNeighbors(nil, task.publics.findValue)
 	}
-	kept.PrivateStep, kept.Ids = int32(task.Private.Step), task.InputIDs
+	kept.PrivateStep, kept.Ids, kept.InputCursor = int32(task.Private.Step), task.InputIDs, task.InputCursor
 	for _, seen := range slices.Concat([]world.Neighbor{{Agent: task.Agent, State: task.State}}, neighbors) {
 		kept.States = append(kept.States, int32(seen.Agent), seen.Position.X, seen.Position.Y, int32(seen.Public.Step))
 	}
@@ -42,7 +42,7 @@ func (run *activeRun) keepReusedInput(lookup *Lookup, latency time.Duration) {
 		task := Task{
 			Start: dispatch.Start{AgentStep: lookup.AgentStep, KeptInput: kept}, IDs: run.load.ids,
 			State: lookup.State, Private: lookup.Private, Neighbors: slices.Clone(lookup.Neighbors),
-			Remote: lookup.Remote, InputIDs: lookup.IDs,
+			Remote: lookup.Remote, InputIDs: lookup.IDs, InputCursor: lookup.InputCursor,
 		}
 		task.keepInput()
 	}
@@ -65,7 +65,7 @@ func (core *Core) buildReplay(run *activeRun, start *dispatch.Start) Task {
 	task := Task{
 		Start: *start, Session: core.workerSessions[start.Worker].id, Description: run.description,
 		Generation: run.load.generation.GetId(), IDs: run.load.ids,
-		Private: world.Value{Step: world.Step(kept.GetPrivateStep())},
+		Private: world.Value{Step: world.Step(kept.GetPrivateStep())}, InputCursor: kept.GetInputCursor(),
 	}
 	if len(kept.GetIds()) > 0 {
 		task.IDs, task.InputIDs = nil, kept.GetIds()

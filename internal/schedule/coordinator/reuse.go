@@ -34,6 +34,8 @@ type Lookup struct {
 	Remote *world.RemoteInput
 	// IDs is Task.InputIDs.
 	IDs []string
+	// InputCursor is that of pb.Task.
+	InputCursor *pb.InputCursor
 }
 
 // LookupBatch is the immutable argument of a LookUp operation. A load has at most one at a time.
@@ -45,6 +47,9 @@ type LookupBatch struct {
 	IDs []string
 	// LowestClock is below the step of every lookup, also in later batches.
 	LowestClock world.Step
+	// Generation and InputCount are those of the fork's load.
+	Generation uint64
+	InputCount int32
 	// Lookups is ordered by step.
 	Lookups []Lookup
 	// Cache is that of the load's previous LookupResult, or nil.
@@ -164,7 +169,7 @@ func (run *activeRun) takeLookups() (lookups []Lookup) {
 		lookups = append(lookups, Lookup{
 			step, run.schedule.GetState(step.Agent), run.load.values.agents[step.Agent].private, neighbors,
 			run.load.values.remote.buildInput(step, new([]world.RemoteInput), 1),
-			run.load.values.listInputIDs(step.Agent, neighbors),
+			run.load.values.listInputIDs(step.Agent, neighbors), run.load.buildInputCursor(step),
 		})
 		neighborCount += len(neighbors)
 		return len(lookups) < maxLookupsPerBatch && neighborCount < maxNeighborsPerBatch
@@ -177,6 +182,7 @@ func (core *Core) startLookupBatch(run *activeRun, lookups []Lookup, isOriginPau
 	batch := &LookupBatch{
 		Fork: core.catalog.Get(run.uid), Origin: state.origin, IDs: run.load.ids, IsOriginPaused: isOriginPaused,
 		LowestClock: run.schedule.GetLowestClock(), Lookups: lookups, Cache: state.latest.Cache,
+		Generation: run.load.generation.GetId(), InputCount: run.load.values.inputs.count,
 	}
 	state.isLookingUp = true
 	core.startOperation(&operation{

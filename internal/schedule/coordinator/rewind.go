@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 
 	"outstep/internal/pb"
@@ -139,11 +140,14 @@ func (core *Core) rewindRun(run *activeRun, reply Reply, sendReply func(Reply)) 
 	core.editEntry(run.uid, func(entry *pb.Run) {
 		entry.RewindGeneration, entry.Reason = load.generation.GetId(), fmt.Sprintf("rewound to step %d", step)
 		catalog.CloseSteps(entry, load.sumProgress().GetMaxStep()) // A shard's lowest clock may have fallen.
+		entry.ClosedInputStep = max(entry.GetClosedInputStep(),
+			min(load.sumProgress().GetMaxStep()+1, cmp.Or(entry.GetPauseStep(), entry.GetSpec().GetSteps())))
 	})
 	buildCommand := func(shard int) *pb.Command {
 		return &pb.Command{Kind: &pb.Command_RewindRun{RewindRun: &pb.RewindRun{
 			RunUid: uint64(run.uid), Generation: load.generation,
 			PreviousGeneration: load.feeds[shard].progress.GetGeneration(),
+			InputCount:         load.feeds[0].progress.GetInputs().GetCount(),
 		}}}
 	}
 	core.proposeToAllShards(load, buildCommand, func() { core.startLoad(run) })

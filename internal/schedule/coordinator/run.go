@@ -24,6 +24,7 @@ type activeRun struct {
 	reuse *reuseState
 	regionState
 	provenanceState
+	stepCapState
 	cache cacheMonitor
 
 	// holdCount is the number of unfinished state changes. No call starts during one.

@@ -140,6 +140,7 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 			}
 			onDescribed()
 			core.reloadIfExtended(run)
+			core.updateStepCap(run)
 		}
 	})
 	sendReply(Reply{Request: event.Request, Run: entry})

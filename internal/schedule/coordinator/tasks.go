@@ -50,6 +50,7 @@ func (core *Core) buildTask(task *Task, run *activeRun, start *dispatch.Start) {
 		Start: *start, Session: core.workerSessions[start.Worker].id, Description: run.description,
 		Generation: load.generation.GetId(), IDs: load.ids, State: load.board.GetState(start.Agent),
 		Private: load.values.agents[start.Agent].private, publics: load.values.publics,
+		InputCursor: load.buildInputCursor(start.AgentStep), MinInputCount: load.values.inputs.count,
 	}
 	if list := load.board.GetNeighborList(start.Agent); list != nil && !start.Predicted {
 		task.list = list

@@ -54,6 +54,7 @@ type valueTable struct {
 	agents                      []agentValues
 	publics                     publicTable
 	remote                      remoteTable
+	inputs                      inputTable
 	// ids is nil unless the run has births. It has the id of the latest agent with each index.
 	ids []string
 	// cursors is indexed by agent. It is nil until a step has declared an idle period.

@@ -70,6 +70,7 @@ type Scoreboard struct {
 	mode                mode
 	rules               world.Rules
 	firstStep, lastStep world.Step
+	stepCap             world.Step
 	agents              []agentStatus
 	// layers[i] belongs to step lowestSavedClock-1+i, up to the highest clock. Only isWoken reads the first.
 	layers                        []layer
@@ -122,7 +123,7 @@ func newEmptyScoreboard(config Config, agentCount int, lowestClock world.Step) *
 	config.Rules.MaxSkew = config.Rules.GetSkewLimit()
 	board := &Scoreboard{
 		rules: config.Rules, firstStep: config.FirstStep, lastStep: config.LastStep, strip: wholeWorld,
-		lowestClock: lowestClock, lowestSavedClock: lowestClock,
+		lowestClock: lowestClock, lowestSavedClock: lowestClock, stepCap: world.MaxStep,
 		agents: make([]agentStatus, agentCount), indexedCount: agentCount, frontier: newQuadtree(config.Rules),
 		layers: []layer{{archive: newArchive(config.Rules)}}, tiling: newTiling(config.Execution),
 		dueMessages: dueMessages{}, retention: retention{keepsHistories: config.KeepsHistories},
@@ -195,9 +196,10 @@ func (board *Scoreboard) GetHighestClock() world.Step {
 	return board.lowestSavedClock + world.Step(len(board.layers)-2)
 }
 
-// getThrottledClock returns the lowest clock whose next step the skew limit forbids.
+// getThrottledClock returns the lowest clock whose next step the skew limit or the step cap forbids.
 func (board *Scoreboard) getThrottledClock() world.Step {
-	return board.lowestSavedClock + board.rules.MaxSkew
+	skewLimit := board.lowestSavedClock + board.rules.MaxSkew
+	return min(skewLimit, board.stepCap)
 }
 
 // getStepLimit returns the highest step that may now be released or derived.

@@ -77,6 +77,10 @@ func (*memorySource) ScanUndeliveredMessages(context.Context, *pb.Run, world.Ste
 	return nil
 }
 
+func (*memorySource) ScanInputs(context.Context, *pb.Run, int32, func([]*pb.ExternalInput) error) error {
+	return nil
+}
+
 func (source *memorySource) ScanStoredRecords(
 	_ context.Context, _ *pb.Run, _, _ world.Step, visit func(*world.Record, []byte) error,
 ) (err error) {

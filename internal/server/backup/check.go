@@ -62,6 +62,9 @@ func readUpToRecords(input io.Reader, visitMessage func(*pb.Message)) (*Reader, 
 	if err := reader.ReadIDs(func(world.AgentIndex, []string) error { return nil }); err != nil {
 		return nil, err
 	}
+	if err := reader.ReadInputs(func([]*pb.ExternalInput) error { return nil }); err != nil {
+		return nil, err
+	}
 	return reader, reader.ReadCarriedMessages(func(messages []*pb.Message) error {
 		for _, message := range messages {
 			visitMessage(message)

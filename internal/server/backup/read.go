@@ -14,8 +14,8 @@ import (
 	"outstep/internal/world/settings"
 )
 
-// Reader checks that the blocks of a backup describe a possible run. The caller uses ReadIDs, ReadCarriedMessages,
-// ReadRecords, ReadTrailer and CheckDigest once each, in this order.
+// Reader checks that the blocks of a backup describe a possible run. The caller uses ReadIDs, ReadInputs,
+// ReadCarriedMessages, ReadRecords, ReadTrailer and CheckDigest once each, in this order.
 // An error wraps backupfile.ErrInvalid unless a callback returned it.
 type Reader struct {
 	Header *pb.BackupHeader
@@ -28,7 +28,7 @@ type Reader struct {
 	inboxes *inboxTracker
 	// visitSpan is set by ReadRecords.
 	visitSpan func(*world.Record) error
-	// digest is nil unless the run can carry messages, and so is ids without births.
+	// digest is nil unless the run can carry messages. ReadInputs frees ids unless that or births need them.
 	digest *pb.AgentsDigest
 	ids    []string
 }
@@ -97,9 +97,7 @@ func (reader *Reader) readIDRange(
 			return err
 		}
 		idCount += len(ids)
-		if reader.digest != nil || reader.cut.rules.HasBirths {
-			reader.ids = append(reader.ids, ids...)
-		}
+		reader.ids = append(reader.ids, ids...)
 		if err := reader.advanceBlock(); err != nil {
 			return err
 		}

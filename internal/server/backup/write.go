@@ -21,7 +21,8 @@ import (
 const idsPerBlock = backupfile.TargetBlockBytes / world.MaxIDBytes
 
 var errHistoryChanged = status.Error(codes.Unavailable,
-	"the run was rewound, extended, or continued under another model or leader during the backup")
+	"the run was rewound, extended, given its first input, or continued under another model or leader "+
+		"during the backup")
 
 // Source is the part of query.Cluster that a backup reads.
 type Source interface {
@@ -32,6 +33,7 @@ type Source interface {
 	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
 	CheckHistory(ctx context.Context, run *pb.Run, lastStep world.Step) error
 	ScanUndeliveredMessages(ctx context.Context, run *pb.Run, step world.Step, visit func(*pb.Message) error) error
+	ScanInputs(ctx context.Context, run *pb.Run, firstIndex int32, visit func([]*pb.ExternalInput) error) error
 	ScanStoredRecords(
 		ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, visit func(*world.Record, []byte) error,
 	) error
@@ -75,10 +77,20 @@ func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer)
 			return err
 		}
 	}
+	source, err = limitClocks(ctx, source, run, progress)
+	if err != nil {
+		return err
+	}
+	wakes, err := writeInputs(ctx, source, header, progress, file)
+	if err != nil {
+		return err
+	}
 	if run.GetSpec().HasBirths() {
 		err = writePopulation(ctx, source, header, ids, file)
 	} else {
-		err = writeRecords(ctx, source, header, world.Step(progress.GetMaxStep()), file)
+		cut := newCut(header, func(*world.Record) error { return nil })
+		wakes.applyTo(cut, ids)
+		err = writeRecords(ctx, source, header, cut, world.Step(progress.GetMaxStep()), file)
 	}
 	if err != nil {
 		return err
@@ -107,9 +119,9 @@ func readShards(ctx context.Context, source Source, run *pb.Run) ([]*pb.Progress
 }
 
 func writeRecords(
-	ctx context.Context, source Source, header *pb.BackupHeader, lastStep world.Step, file *backupfile.Writer,
+	ctx context.Context, source Source, header *pb.BackupHeader, cut *cut, lastStep world.Step, file *backupfile.Writer,
 ) error {
-	cut, block := newCut(header, func(*world.Record) error { return nil }), &pb.BackupBlock_Records{}
+	block := &pb.BackupBlock_Records{}
 	if err := writeCarriedMessages(ctx, source, header.GetRun(), cut, file); err != nil {
 		return err
 	}
@@ -157,7 +169,8 @@ func buildTrailer(
 		return nil, errHistoryChanged
 	}
 	wasRunning := slices.Contains([]pb.RunState{earlierRun.GetState(), run.GetState()}, pb.RunState_RUN_STATE_RUNNING)
-	if mayHaveForkedAtReopening(earlierShards, shards, wasRunning) {
+	if mayHaveForkedAtReopening(earlierShards, shards, wasRunning) ||
+		mayLackInputs(pb.SumProgress(earlierShards), pb.SumProgress(shards)) {
 		return nil, errHistoryChanged
 	}
 	return &pb.BackupTrailer{Run: redactRun(run), Progress: pb.SumProgress(shards)}, nil

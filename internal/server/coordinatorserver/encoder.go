@@ -103,6 +103,7 @@ func (encoder *messageEncoder) encodeTasks(
 			ModelAddress: task.ModelAddress,
 			IsReplay:     task.IsReplay,
 			SkipError:    task.SkipError,
+			InputCursor:  task.InputCursor, MinInputCount: task.MinInputCount,
 		}
 	}
 	return runs, buffer.tasks[:index]

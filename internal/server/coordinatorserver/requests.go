@@ -22,6 +22,7 @@ var refusalCodes = map[catalog.RefusalKind]codes.Code{
 	catalog.WrongState:      codes.FailedPrecondition,
 	catalog.Unavailable:     codes.Unavailable,
 	catalog.VersionConflict: codes.Aborted,
+	catalog.InvalidArgument: codes.InvalidArgument,
 }
 
 func convertRefusal(err error) error {

@@ -114,9 +114,14 @@ func (driver *driver) performOperation(
 		result.Err = driver.followShard(ctx, request)
 	case coordinator.LookUp:
 		result.Lookups, result.Err = reuse.LookUp(ctx, driver.cluster, request.Batch)
+		if result.Err == nil {
+			result.Lookups, result.Err = reuse.MatchInputs(ctx, driver.cluster, request.Batch, result.Lookups)
+		}
 	case coordinator.ReadInput:
 		read := request.Input
 		result.Input, result.Err = driver.cluster.ReadKeptInput(ctx, request.Entry, read.Agent, read.PrefersAgent)
+	case coordinator.ReadInputs:
+		result.Inputs, result.Err = driver.cluster.ReadInputs(ctx, request.InputsRequest)
 	case coordinator.UpdateRegion:
 		result.Report, result.Err = driver.updateRegion(ctx, request)
 	case coordinator.Load:
@@ -144,6 +149,9 @@ func (driver *driver) loadRun(ctx context.Context, request coordinator.Operation
 		if err != nil {
 			return nil, err
 		}
+	}
+	if err := driver.readMirrorInputs(ctx, mirror, request); err != nil {
+		return nil, err
 	}
 	return mirror, mirror.Finish(request)
 }

@@ -18,6 +18,8 @@ func (route route) getRequiredRole() pb.Role {
 		return pb.Role_ROLE_CLUSTER
 	case route.method == http.MethodGet, isRunRoute && strings.HasSuffix(route.pattern, "/scan"):
 		return pb.Role_ROLE_READ
+	case route.pattern == "/v1/runs/{run}/inputs":
+		return pb.Role_ROLE_INPUT
 	case isRunRoute:
 		return pb.Role_ROLE_WRITE
 	default:

@@ -81,6 +81,8 @@ func NewHandler(config Config) http.Handler {
 		{"GET", "/v1/runs/{run}/agents/{id}/outputs", handler.bindRun(handler.serveOutputs)},
 		{"GET", "/v1/runs/{run}/agents/{id}/inbox/{t}", handler.bindRun(handler.serveInbox)},
 		{"GET", "/v1/runs/{run}/undelivered/{t}", repeatIfIDChanges(handler.bindRun(handler.serveUndeliveredMessages))},
+		{"GET", "/v1/runs/{run}/inputs", handler.bindRun(handler.serveInputs)},
+		{"POST", "/v1/runs/{run}/inputs", handler.bindRun(handler.serveNewInput)},
 		{"GET", "/v1/runs/{run}/totals", handler.bindRun(handler.serveTotals)},
 		{"GET", "/v1/runs/{run}/agents", handler.bindRun(handler.serveAgentIDs)},
 		{"GET", "/v1/runs/{run}/snapshots/{t}", handler.bindRun(handler.serveSnapshot)},

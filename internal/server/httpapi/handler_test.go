@@ -147,7 +147,9 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 	examples := map[string][]byte{"Record": world.AppendRecordJSON(nil, "", record, []string{"ada"})}
 	for _, value := range []any{
 		api.ErrorResponse{}, api.Error{}, api.RunList{}, api.ModelChange{}, api.Activity{},
-		api.RunStatus{MaxAgents: 1, LivingCount: new(1), ChangedSettings: []string{""}, KeptParamSteps: []int32{1}},
+		api.RunStatus{
+			MaxAgents: 1, LivingCount: new(1), ChangedSettings: []string{""}, KeptParamSteps: []int32{1}, InputCount: 1,
+		},
 		api.StepStatus{},
 		api.Submission{}, api.AgentList{}, api.Explanation{}, api.Map{}, api.Cluster{}, api.Node{}, api.Shard{},
 		api.Rewind{}, api.ScanRequest{}, api.ServerAddress{}, api.ServerList{}, api.MembershipChange{},

@@ -19,6 +19,8 @@ var parametersByRoute = map[string][]string{
 	"GET /v1/runs/{run}/agents/{id}/outputs":   {"by", "first_step", "last_step"},
 	"GET /v1/runs/{run}/agents/{id}/inbox/{t}": {"by"},
 	"GET /v1/runs/{run}/agents":                {"step", "inherited"},
+	"GET /v1/runs/{run}/inputs":                {"first_index"},
+	"POST /v1/runs/{run}/inputs":               {"request_id"},
 	"GET /v1/runs/{run}/totals":                {"first_step", "last_step"},
 	"GET /v1/runs/{run}/snapshots/{t}":         {"wait", "fields", "box"},
 	"GET /v1/runs/{run}/stream":                {"first_step", "fields", "box", "agent", "rewind_id", "checkpoint"},

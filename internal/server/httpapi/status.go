@@ -133,7 +133,8 @@ func buildStatus(
 		MinStep: run.GetCompleteStep(progress), MaxStep: world.Step(progress.GetMaxStep()),
 		SavedSteps: progress.GetSavedSteps(), IdleSteps: progress.GetIdleSteps(),
 		ReusedSteps: progress.GetReusedSteps(), SkippedSteps: progress.GetSkippedSteps(),
-		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
+		InputCount: progress.GetInputs().GetCount(),
+		LastError:  activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{}, Budget: spec.GetModel().GetBudget(),
 	}
 	if spec.HasBirths() {

@@ -227,11 +227,13 @@ func (cluster *Cluster) readHistory(
 }
 
 // CompareLineages returns the last result of readShards, which reads every shard's lineage. Shards answer at different
-// times, between which the coordinator can open one. So an inconsistency counts only if two readings are equal.
+// times, between which the coordinator can open one or add an input. So an inconsistency counts only if two
+// readings are equal.
 func CompareLineages(
 	spec *pb.RunSpec, readShards func() ([]*pb.Progress, error),
 ) ([]*pb.Progress, *coordinator.Inconsistency, error) {
 	var previousOpenings []pb.Opening
+	var previousInputCount int32
 	for {
 		shards, err := readShards()
 		if err != nil {
@@ -242,10 +244,11 @@ func CompareLineages(
 			openings[shard] = progress.GetOpening()
 		}
 		inconsistency := coordinator.CheckLineages(spec, shards)
-		if inconsistency == nil || slices.Equal(openings, previousOpenings) {
+		inputCount := shards[0].GetInputs().GetCount()
+		if inconsistency == nil || slices.Equal(openings, previousOpenings) && inputCount == previousInputCount {
 			return shards, inconsistency, nil
 		}
-		previousOpenings = openings
+		previousOpenings, previousInputCount = openings, inputCount
 	}
 }
 

@@ -27,6 +27,9 @@ func (cluster *Cluster) ReadKeptInput(
 		input = &pb.KeptInput{
 			Agent: int32(record.Agent), Step: int32(record.Step), LatencyMicroseconds: record.Latency.Microseconds(),
 		}
+		if record.Inputs.RequiredCount > 0 {
+			input.InputCursor = new(pb.InputCursor)
+		}
 		if (record.Agent == agent) != prefersAgent {
 			return nil
 		}

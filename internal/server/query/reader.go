@@ -18,6 +18,7 @@ type shardReader interface {
 	GetRun(context.Context, *pb.GetRunRequest) (*pb.Run, error)
 	ListRuns(context.Context, *emptypb.Empty) (*pb.ListRunsResponse, error)
 	ListTokens(context.Context, *emptypb.Empty) (*pb.TokenList, error)
+	ReadInputs(context.Context, *pb.ReadInputsRequest) (*pb.ExternalInputList, error)
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.Progress, error)
 	GetRecord(context.Context, *pb.GetRecordRequest) (*pb.RecordBatch, error)
 	FindChildren(context.Context, *pb.FindChildrenRequest) (*pb.FindChildrenResponse, error)

@@ -38,6 +38,10 @@ func stageHistory(ctx context.Context, catalog Catalog, entry *pb.Run, reader *b
 	}); err != nil {
 		return nil, err
 	}
+	inputs := newInputStager(ctx, catalog, entry)
+	if err := reader.ReadInputs(inputs.stageInputs); err != nil {
+		return nil, err
+	}
 	if err := reader.ReadCarriedMessages(func(messages []*pb.Message) error {
 		var proposals errgroup.Group
 		for shard := range catalog.GetShardCount() {
@@ -67,6 +71,12 @@ func stageHistory(ctx context.Context, catalog Catalog, entry *pb.Run, reader *b
 	stepCount := stager.stepCount - int64(entry.GetSpec().GetAgentCount()+progress.GetBirthCount())
 	if err == nil && (progress.GetSavedSteps() != stepCount || progress.GetMinStep() < reader.Header.GetMinStep()) {
 		err = status.Errorf(codes.Unavailable, "the shards saved %d of %d steps", progress.GetSavedSteps(), stepCount)
+	}
+	if count := progress.GetInputs().GetRequiredCount(); err == nil && count > inputs.count {
+		err = status.Errorf(codes.InvalidArgument, "the backup has %d inputs, but needs %d", inputs.count, count)
+	}
+	if count := progress.GetInputs().GetCount(); err == nil && count != inputs.count {
+		err = status.Errorf(codes.Unavailable, "shard 0 saved %d of %d inputs", count, inputs.count)
 	}
 	return progress, err
 }

@@ -45,6 +45,7 @@ func (submission *submission) stageRun(ctx context.Context, entry *pb.Run) ([]by
 	}
 	proposals, ctx := errgroup.WithContext(ctx)
 	proposals.SetLimit(maxStagingBatches * shardCount)
+	submission.inputs = newInputStager(ctx, catalog, entry)
 	digest, err := submission.receiveAgents(entry, func(buildCommand commandBuilder) error {
 		for shard := range shardCount {
 			if command := buildCommand(shard, shardCount); command != nil {
@@ -114,6 +115,9 @@ func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBu
 				return nil, err
 			}
 		}
+		if err := submission.inputs.stageInputs(request.GetInputs()); err != nil {
+			return nil, err
+		}
 		if err := messages.addMessages(request.GetCarriedMessages()); err != nil {
 			return nil, err
 		}
@@ -168,12 +172,12 @@ func convertAgent(spec *pb.RunSpec, initial *pb.InitialAgent, previousID string)
 		Wake: world.Wake(initial.GetIdleWake()), Path: initial.GetIdlePath(),
 		ElapsedStepCount: world.Step(initial.GetIdleElapsedStepCount()),
 	}
-	maxWake, maxElapsedStepCount := world.WakeNever, int32(0)
+	var maxElapsedStepCount int32
 	if spec.GetLookahead() > 0 {
-		maxWake, maxElapsedStepCount = world.WakeOnMessage, world.MaxIdleSteps-initial.GetIdleSteps()
+		maxElapsedStepCount = world.MaxIdleSteps - initial.GetIdleSteps()
 	}
 	return agent, cmp.Or(settings.CheckRange("idle_steps", initial.GetIdleSteps(), 1, world.MaxIdleSteps),
-		settings.CheckRange("idle_wake", initial.GetIdleWake(), 0, uint32(maxWake)),
+		settings.CheckRange("idle_wake", initial.GetIdleWake(), 0, uint32(world.WakeOnMessage)),
 		settings.CheckRange("idle_elapsed_step_count", initial.GetIdleElapsedStepCount(), 0, maxElapsedStepCount),
 		spec.GetRules().CheckPath(agent.Position, agent.Idle))
 }

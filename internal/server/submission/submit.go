@@ -49,6 +49,7 @@ type submission struct {
 	receive func() (*pb.SubmitRequest, error)
 	// condition is that of the latest received request that has one.
 	condition *pb.ControlCondition
+	inputs    inputStager
 }
 
 // Submit creates a run, or updates the settings of an existing one. receive returns io.EOF after the last request.
@@ -63,7 +64,7 @@ func Submit(
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return (&submission{catalog, header, receive, &pb.ControlCondition{}}).execute(ctx)
+	return (&submission{catalog, header, receive, &pb.ControlCondition{}, inputStager{}}).execute(ctx)
 }
 
 func generateUID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }

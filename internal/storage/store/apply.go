@@ -84,6 +84,8 @@ func (update *update) applyCommand(command *pb.Command) error {
 		return update.putReopenings(kind.PutReopenings)
 	case *pb.Command_PutReuseStep:
 		return update.putReuseStep(kind.PutReuseStep)
+	case *pb.Command_PutInputs:
+		return update.putInputs(kind.PutInputs)
 	case *pb.Command_RewindRun:
 		return update.rewindRun(kind.RewindRun)
 	case *pb.Command_DropRun:

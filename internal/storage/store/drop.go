@@ -11,9 +11,11 @@ import (
 	"outstep/internal/world"
 )
 
-// listKeyRanges returns the ranges that hold a run's ids, lives, messages, records and summaries.
+// listKeyRanges returns the ranges that hold a run's ids, lives, inputs, messages, records and summaries.
 func listKeyRanges(uid world.RunUID) (ranges []pebble.KeyRange) {
-	for _, prefix := range []byte{prefixIDs, prefixCarried, prefixLife, prefixRecord, prefixSummary, prefixMessage} {
+	for _, prefix := range []byte{
+		prefixIDs, prefixCarried, prefixLife, prefixInputIndex, prefixInput, prefixRecord, prefixSummary, prefixMessage,
+	} {
 		ranges = append(ranges, makeRunRange(prefix, uid))
 	}
 	return ranges
@@ -72,6 +74,8 @@ func (store *Store) reclaimDisk(database *pebble.DB) error {
 		for _, prefix := range bucketDigestPrefixes {
 			ranges = append(ranges, makeRunRange(prefix, uid))
 		}
+		ranges = append(ranges,
+			makeDigestRange(makeRunRange(prefixInputIndex, uid)), makeDigestRange(makeRunRange(prefixInput, uid)))
 		for _, keys := range ranges {
 			if err := store.compactRange(database, keys); err != nil {
 				return err

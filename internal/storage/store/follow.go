@@ -49,7 +49,7 @@ func appendSummary(buffer []byte, record *world.Record, firstStep world.Step) []
 		AgentStep: record.AgentStep, Position: record.Position, Public: record.Public, Private: record.Private,
 		IdleStepCount: record.IdleStepCount, Idle: record.Idle,
 		Attributes: record.Attributes, Send: record.Send, InboxBacklog: record.InboxBacklog,
-		ID: record.ID, Parent: record.Parent, IsRemoved: record.IsRemoved,
+		ID: record.ID, Parent: record.Parent, IsRemoved: record.IsRemoved, Inputs: record.Inputs,
 	}
 	if record.Step != firstStep { // A stored summary is that of a first step, and its format has no latency.
 		summary.Latency = record.Latency

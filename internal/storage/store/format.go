@@ -15,24 +15,26 @@ const formatVersion = 5
 
 // The first byte of a key. Integers in keys are big endian, so keys sort numerically.
 const (
-	prefixHeader  = 'a' // pb.StoreHeader
-	prefixRoster  = 'b' // pb.Roster
-	prefixCatalog = 'c' // + run UID: pb.Run
-	prefixRun     = 'd' // + run UID: pb.StoredRun
-	prefixDropped = 'e' // + run UID: empty
-	prefixLineage = 'f' // + run UID: pb.Lineage
-	prefixName    = 'g' // + run name, 0, run UID: empty
-	prefixGarbage = 'h' // + log index, run UID: empty; each replica deletes it by itself
-	prefixIDs     = 'i' // + run UID, first agent: pb.AgentIDs
-	prefixCarried = 'j' // as prefixMessage, with period 0: pb.Message without its key
-	prefixLife    = 'k' // + run UID, step, world.GetMailbox of the id, agent: a birth or a removal (registry.go)
-	prefixLedger  = 'l' // + run UID: pb.Ledger
-	prefixMap     = 'm' // pb.ClusterMap
-	prefixDigest  = 'n' // + any key that is in no bucket of several: its digest
-	prefixAccess  = 'q' // + accessToken, id: pb.Token; + accessRevocation, id: empty
-	prefixRecord  = 'r' // + run UID, step, agent, and for a span its length in one byte: world.Record
-	prefixSummary = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
-	prefixMessage = 'u' // + run UID, first step of the period, recipient, step, sender, send index: the body
+	prefixHeader     = 'a' // pb.StoreHeader
+	prefixRoster     = 'b' // pb.Roster
+	prefixCatalog    = 'c' // + run UID: pb.Run
+	prefixRun        = 'd' // + run UID: pb.StoredRun
+	prefixDropped    = 'e' // + run UID: empty
+	prefixLineage    = 'f' // + run UID: pb.Lineage
+	prefixName       = 'g' // + run name, 0, run UID: empty
+	prefixGarbage    = 'h' // + log index, run UID: empty; each replica deletes it by itself
+	prefixIDs        = 'i' // + run UID, first agent: pb.AgentIDs
+	prefixCarried    = 'j' // as prefixMessage, with period 0: pb.Message without its key
+	prefixLife       = 'k' // + run UID, step, world.GetMailbox of the id, agent: a birth or a removal (registry.go)
+	prefixLedger     = 'l' // + run UID: pb.Ledger
+	prefixMap        = 'm' // pb.ClusterMap
+	prefixDigest     = 'n' // + any key that is in no bucket of several: its digest
+	prefixInputIndex = 'o' // + run UID, and a kind of index of the inputs (inputs.go)
+	prefixInput      = 'p' // + run UID, index: pb.ExternalInput
+	prefixAccess     = 'q' // + accessToken, id: pb.Token; + accessRevocation, id: empty
+	prefixRecord     = 'r' // + run UID, step, agent, and for a span its length in one byte: world.Record
+	prefixSummary    = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
+	prefixMessage    = 'u' // + run UID, first step of the period, recipient, step, sender, send index: the body
 
 	prefixRecordDigest  = 'v' // + run UID, step: the digest of the records and spans that begin at the step
 	prefixSummaryDigest = 'w' // + run UID, step: the digest of the summaries

@@ -109,7 +109,7 @@ func (resolution *resolution) readSpans(reader *recordReader) error {
 	})
 }
 
-// readSources reads the public value, the attributes, the inbox backlog and the remaining path of each idle step.
+// readSources reads the public value, the attributes, both backlogs and the remaining path of each idle step.
 func (resolution *resolution) readSources(reader *recordReader) error {
 	for index := range resolution.records {
 		if record := &resolution.records[index].Record; resolution.needsSource(record) {
@@ -119,6 +119,7 @@ func (resolution *resolution) readSources(reader *recordReader) error {
 	return reader.visitSources(resolution.lookups, func(index int, source *world.Record) error {
 		record := &resolution.records[index].Record
 		record.Attributes, record.InboxBacklog = resolution.copyBytes(source.Attributes), source.InboxBacklog
+		record.Inputs = source.Inputs
 		if !resolution.OmitPublic {
 			record.Public.Bytes = resolution.copyBytes(source.Public.Bytes)
 		}

@@ -23,6 +23,9 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		generation, table := command.GetGeneration(), &abandoned.pending.table
 		// Nothing could recompute the initial records.
 		keptStep := max(world.Step(generation.GetMinStep()), abandoned.firstStep)
+		if count := command.GetInputCount(); count < abandoned.pending.inputs.GetRequiredCount() {
+			abandoned.editInputProgress().RequiredCount = count
+		}
 		stored := abandoned.buildStoredRun()
 		stored.OpenTerm, stored.RewindGeneration = 0, generation.GetId()
 		stored.DiscardedSteps = abandoned.extendDiscardedSteps(keptStep, table.highest)

@@ -48,6 +48,8 @@ type run struct {
 		reusedSteps  int64
 		skippedSteps int64
 		usage        map[string]float64
+		// inputs is immutable, and may be nil.
+		inputs *pb.InputProgress
 		// steps has the last step of each of the batch's records. summaries is empty without a subscription.
 		steps     []world.AgentStep
 		summaries []byte
@@ -88,6 +90,7 @@ func newRun(config Config, stored *pb.StoredRun, lineage *pb.Lineage) *run {
 	run.pending.savedSteps, run.pending.usage = progress.GetSavedSteps(), map[string]float64{}
 	run.pending.idleSteps, run.pending.reusedSteps = progress.GetIdleSteps(), progress.GetReusedSteps()
 	run.pending.skippedSteps = progress.GetSkippedSteps()
+	run.pending.inputs = progress.GetInputs()
 	run.pending.reuse = reusePermit{stored.GetReuseGeneration(), world.Step(stored.GetReuseStep())}
 	maps.Copy(run.pending.usage, progress.GetUsage())
 	run.published.fence, run.published.progress = run.pending.fence, progress
@@ -105,6 +108,9 @@ func (run *run) acceptRecord(record *world.Record) bool {
 	if record.Step > run.firstStep {
 		pending.savedSteps += int64(last - record.Step + 1)
 		pending.idleSteps += int64(record.IdleStepCount)
+	}
+	if count := record.Inputs.RequiredCount; count > pending.inputs.GetRequiredCount() {
+		run.editInputProgress().RequiredCount = count
 	}
 	if record.ReusedFrom != nil {
 		pending.reusedSteps++
@@ -134,7 +140,7 @@ func (run *run) buildStoredRun() *pb.StoredRun {
 		Progress: &pb.Progress{
 			MinStep: int32(pending.table.lowest), MaxStep: int32(pending.table.highest), IdleSteps: pending.idleSteps,
 			SavedSteps: pending.savedSteps, RewoundSteps: run.rewoundSteps, Usage: maps.Clone(pending.usage),
-			ReusedSteps: pending.reusedSteps, SkippedSteps: pending.skippedSteps,
+			ReusedSteps: pending.reusedSteps, SkippedSteps: pending.skippedSteps, Inputs: pending.inputs,
 			BirthCount: pending.table.birthCount, RemovalCount: pending.table.removalCount,
 		},
 	}
@@ -178,6 +184,7 @@ func (run *run) buildProgress(appliedTerm uint64) *pb.Progress {
 		ReusedSteps: progress.GetReusedSteps(), ReopeningNumber: run.published.getLast().GetReopeningNumber(),
 		RewindGeneration: run.rewindGeneration,
 		SkippedSteps:     progress.GetSkippedSteps(),
+		Inputs:           progress.GetInputs(),
 	}
 }
 

@@ -176,6 +176,8 @@ func describeKey(key []byte) string {
 	switch {
 	case len(key) == runKeyBytes && key[0] == prefixTotal:
 		return fmt.Sprint("the whole of the run with UID ", decodeTrailingUID(key))
+	case len(key) >= runKeyBytes && (key[0] == prefixInput || key[0] == prefixInputIndex):
+		return fmt.Sprint("the inputs of the run with UID ", decodeTrailingUID(key[:runKeyBytes]))
 	case len(key) < runKeyBytes || getBucketNameBytes(key[0]) == 0 && !isStagedPrefix(key[0]):
 		return "its metadata"
 	case len(key) < stepKeyBytes || isStagedPrefix(key[0]):

@@ -66,7 +66,7 @@ func TestLimitsOfRemoteEffectsInResponses(t *testing.T) {
 		{0, `{"send":[],"counters":{}}`, ""},
 		{0, `{"send":[{"to":"bo","body":1}]}`, "lookahead"},
 		{0, `{"counters":{"a":1}}`, "lookahead"},
-		{0, `{"idle":{"steps":1,"wake":"message"}}`, "lookahead"},
+		{0, `{"idle":{"steps":1,"wake":"message"}}`, ""},
 		{0, travel, "lookahead"},
 		{3, travel, ""},
 		{4, travel, "idle.path[1]"},

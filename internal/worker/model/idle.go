@@ -40,7 +40,7 @@ func parseIdlePeriod(
 		return world.IdlePeriod{}, err
 	}
 	period := world.IdlePeriod{SourceStep: step, LastStep: step + stepCount}
-	period.Wake, err = parseWake(wake, rules)
+	period.Wake, err = parseWake(wake)
 	if err == nil && !isNullOrAbsent(path) {
 		period.Path, err = parsePath(path, rules, position, &period)
 	}
@@ -58,7 +58,7 @@ func parseIdleStepCount(value jsontext.Value) (world.Step, error) {
 	return world.Step(count), nil
 }
 
-func parseWake(value jsontext.Value, rules world.Rules) (world.Wake, error) {
+func parseWake(value jsontext.Value) (world.Wake, error) {
 	if isNullOrAbsent(value) {
 		return world.WakeOnChange, nil
 	}
@@ -69,9 +69,6 @@ func parseWake(value jsontext.Value, rules world.Rules) (world.Wake, error) {
 	case "never":
 		return world.WakeNever, nil
 	case "message":
-		if rules.Lookahead == 0 {
-			return 0, errors.New(`idle.wake: "message" needs lookahead in the scenario`)
-		}
 		return world.WakeOnMessage, nil
 	}
 	return 0, fmt.Errorf(`idle.wake: expected "change", "message" or "never", got %s`, []byte(value))

@@ -65,13 +65,17 @@ type promptMessage struct {
 func newPromptInbox(inbox []world.InboxMessage) []promptMessage {
 	messages := make([]promptMessage, len(inbox))
 	for index, message := range inbox {
-		body := decodeValue(message.Body)
-		if text, isText := body.(string); isText {
-			body = freeText(text)
-		}
-		messages[index] = promptMessage{freeText(message.From), message.Step, body}
+		messages[index] = promptMessage{freeText(message.From), message.Step, decodeBody(message.Body)}
 	}
 	return messages
+}
+
+func decodeBody(encoded []byte) any {
+	body := decodeValue(encoded)
+	if text, isText := body.(string); isText {
+		return freeText(text)
+	}
+	return body
 }
 
 // decodeCounters includes the names whose amount is 0, so that a template can always print them.

@@ -34,6 +34,7 @@ type promptData struct {
 	Destination *point
 	Inbox       []promptMessage `json:",omitzero"`
 	Totals      map[string]any  `json:",omitzero"`
+	Inputs      []promptInput   `json:",omitzero"`
 }
 
 type promptWorld struct{ Width, Height, Radius, MaxSpeed int64 }
@@ -100,6 +101,7 @@ func (adapter *Adapter) renderTemplates(request *world.Request, state *agentStat
 		data.Neighbors[index] = adapter.newPromptNeighbor(&request.Neighbors[index])
 	}
 	adapter.addEffects(data, request)
+	data.Inputs = newPromptInputs(request.Inputs)
 	var system, user messageBuffer
 	if err := adapter.systemPrompt.Execute(&system, data); err != nil {
 		return renderedTexts{}, err

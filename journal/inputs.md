@@ -1,0 +1,63 @@
+# Inputs to a running town
+
+## Problem
+
+A game or a study sends events to agents while they run. Before this, a service had to keep such events itself: one took 37 s to reach a
+snapshot, 1 of 100 agents saw it, and the run could not be repeated. The run must equal lockstep with the same list of inputs, although
+agents are at different steps, calls outlive coordinators, and idle steps are derived without a worker. A run can have 10^7 inputs, so a
+failover must not read them.
+
+## Options
+
+No option but the chosen ones was built.
+
+| Question | Option | Why not |
+| --- | --- | --- |
+| Where is the list? | In the catalog entry, like `param_changes` | Every input would rewrite the whole list. |
+| | On each recipient's shard | The order of acceptance and the request ids need one log, and an input to all would be one write a shard. |
+| | **On shard 0, with three indexes** | Chosen. The coordinator's commands there apply in order and only in its term, so it knows each index in advance. |
+| Who has the bodies? | The coordinator, which puts them in tasks | An agent that never wakes can collect any number, and a load would have to find them. |
+| | The coordinator as a cache, as for messages | Two paths for at most a few hundred calls a second. |
+| | **Only shard 0. A task has a cursor, and the worker reads.** | Chosen. It costs one round trip for a call that may have an input. |
+| What holds a step until the input is saved? | A hold on the agent in the dispatcher | Rechecks, hedges, predictions and lookups would each need it. |
+| | **The read itself, which names the length of the list** | Chosen. A replica refuses it until it has applied that many inputs. |
+
+## Design
+
+**Only the coordinator closes a step, and only while it has loaded the run.** The load has fenced every earlier generation, so a step can
+be saved only through this load: from its task, its recheck, its lookup or its derivation. Hedges and predictions are tasks, so they
+close their step too, and an input discards none. `coordinator/inputs.go` has the argument.
+
+- An input enters the load's table in the event that proposes it. From then on the scoreboard does not derive its step, and each task for
+  that step has a cursor. If the proposal is lost, so is the coordinator, and the read is refused for its generation.
+- A surviving worker's call is rechecked against the request with the inputs, so it could not be saved without one. But a failed recheck
+  repeats a call, and a call of a dead worker may be cached under its idempotency key. So a load counts the step after each saved clock
+  as closed. An input's step is therefore at most 2 above the clock of an agent that is not idle.
+- A call can rely on a neighbor's idle steps that are derived and not saved. A load accepts nothing until its scoreboard has settled once,
+  and has so derived all that an earlier load or a region can have. A run with inputs has no regions.
+- A rewind closes the steps that it discards, because their idempotency keys have been used. The key also varies with the inputs, for
+  the case that a rollback loses one.
+
+**A record has a receipt** if its call received an input: a digest of those inputs, the length of the list that it depends on, and the
+first due input that did not fit. The record and its idle period give the agent's cursor, as for messages. So nothing marks an input as
+delivered, and a rewind delivers it again without touching the list. `reuse` compares the digests, since a fork has other indexes.
+
+**The coordinator holds only recipients, and only of the steps near the clocks.** A load reads the pairs of step and id up to one step
+above the highest clock, and the next ones are read ahead. Until they arrive, a step cap holds the scoreboard. After a period that never
+wakes, and in a child's first call, the coordinator does not know whether an input is due, so the worker asks.
+
+**A rollback of shard 0** can lose an input that another shard's record has received. Each shard keeps the highest length that its
+records depend on, and the comparison of lineages refuses a shorter list. Readers use that comparison too. An input also counts as a record
+of its generation, which exposes a shard that returns with a step computed before the input. The rewind goes to a lower bound of the lowest
+clock at the time of the lost input: exact if inputs are frequent, and otherwise up to `max_skew` steps lower than necessary.
+
+**Each key is its own digest bucket,** so reads, scrubs and repairs need no new code. An input takes four keys and four digests.
+
+**A backup** needs the inputs before its cut, and all that precede its newest record. A scan that moves to another replica sees newer
+records, so the backup first reads the clocks, then the inputs, and then only the records up to those clocks.
+
+**A fork** carries an input to all agents as one input for each agent that has yet to receive it.
+
+**`min_step_duration` and a lowered `max_skew`** are the same step cap. The scoreboard keeps the highest `max_skew` that the run has had,
+so saved steps stay valid in a load, a backup and a read. Raising it beyond that loads the run again. The pace counts from a step's first
+call or derivation, and not from a schedule, so a town that was held up does not rush afterwards.
