@@ -138,6 +138,8 @@ type harness struct {
 	maxDuplicateCount int
 	// hasChangedRecord is set by a fault that makes replicas differ.
 	hasChangedRecord bool
+	// recoveryCount counts the commands of acceptReportedLoss.
+	recoveryCount int
 }
 
 // startHarness returns once the workload has reached its steady state.

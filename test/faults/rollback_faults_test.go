@@ -3,8 +3,11 @@
 package faults
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -115,16 +118,21 @@ func rollBackDisks(
 	h.recorder.RecordRollback(keptStep)
 	callCount = h.recorder.GetFrontier().CallCount
 	startProcesses(stopped...)
-	h.acceptReportedLoss()
+	h.acceptReportedLoss(changed)
 	h.WaitUntilReady()
 	return callCount
 }
 
-// acceptReportedLoss follows the manual after older or empty disks have replaced a majority. The shards continue by
-// themselves only if no server and no worker can tell.
-func (h *harness) acceptReportedLoss() {
+// acceptReportedLoss follows the manual after older or empty disks have replaced those of the changed servers. A shard
+// continues by itself if no server and no worker can tell, and it must if most of its replicas have their disks.
+func (h *harness) acceptReportedLoss(changed []*cluster.Process) {
 	h.WaitUntil("every server is ready, or a shard waits for a recovery", func() bool {
-		if h.isRecoveryAdvised() {
+		shards := h.listShardsAwaitingRecovery()
+		for _, shard := range shards {
+			require.True(h.t, h.hasMajority(changed, shard), "shard %d needlessly waits for a recovery", shard)
+		}
+		if len(shards) > 0 {
+			h.recoveryCount++
 			h.recorder.RecordOutage(func() { h.controlCluster(nil, "recover", "--yes") })
 		}
 		isUnready := func(server *cluster.Process) bool { return !server.IsReady() }
@@ -132,9 +140,25 @@ func (h *harness) acceptReportedLoss() {
 	})
 }
 
-func (h *harness) isRecoveryAdvised() bool {
+// hasMajority requires that no replica has moved, unless servers are all of the cluster's.
+func (h *harness) hasMajority(servers []*cluster.Process, shard int) bool {
+	isElsewhere := func(id int) bool { return !slices.Contains(servers, h.Servers[id-1]) }
+	return len(servers) == len(h.Servers) ||
+		2*len(slices.DeleteFunc(h.listInitialVoters()[shard], isElsewhere)) > h.replicaCount
+}
+
+func (h *harness) isRecoveryAdvised() bool { return len(h.listShardsAwaitingRecovery()) > 0 }
+
+var recoveryAdvicePattern = regexp.MustCompile(`shards (\[[\d ]+\]): [^"]*` + recoveryAdvice)
+
+func (h *harness) listShardsAwaitingRecovery() (shards []int) {
 	_, body := h.GetActiveServers()[0].FetchPath("/v1/cluster/health")
-	return strings.Contains(string(body), recoveryAdvice)
+	for _, match := range recoveryAdvicePattern.FindAllSubmatch(body, -1) {
+		var listed []int
+		require.NoError(h.t, json.Unmarshal(bytes.ReplaceAll(match[1], []byte(" "), []byte(",")), &listed))
+		shards = append(shards, listed...)
+	}
+	return shards
 }
 
 func restoreCluster(h *harness) {
@@ -237,6 +261,7 @@ func eraseTwoDisks(h *harness, lostStepCount int) {
 	h.requireProgress()
 	require.NoError(h.t, h.observer.WaitForStep(h.getStatus().MinStep+lostStepCount))
 	rollBackDisks(h, keptStep, replicas, replicas[1:], (*cluster.Process).EraseDisk)
+	require.Positive(h.t, h.recoveryCount, "the shard continued without a majority")
 	repairCut(h, keptStep, rewindRun)
 }
 

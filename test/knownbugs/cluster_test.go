@@ -73,12 +73,25 @@ func (c *testCluster) stopServers() {
 	}
 }
 
-// restartServers stops all servers, and passes each to changeDisk before any starts.
+// restartServers stops all servers, and passes each to changeDisk before any starts. They must need no recovery.
 func (c *testCluster) restartServers(changeDisk func(*cluster.Process)) {
 	c.t.Helper()
 	c.stopServers()
 	for _, server := range c.Servers {
 		changeDisk(server)
+	}
+	for _, server := range c.Servers {
+		server.Start()
+	}
+	c.WaitUntilReady()
+}
+
+// swapDisksAndRecover is restartServers for backups that a running worker knows to be old.
+func (c *testCluster) swapDisksAndRecover() {
+	c.t.Helper()
+	c.stopServers()
+	for _, server := range c.Servers {
+		server.SwapDisk()
 	}
 	c.startAndRecover(c.Servers...)
 }

@@ -22,7 +22,7 @@ func TestCallBudgetHoldsAcrossARestoreOfOlderDisks(t *testing.T) {
 	extended := buildScenario(buildAgents(1, nil), 20, settings)
 	c.runUntilStop("town", extended)
 	require.LessOrEqual(t, model.callCount.Load(), int64(budget))
-	c.restartServers((*cluster.Process).SwapDisk)
+	c.swapDisksAndRecover()
 	c.runUntilStop("town", extended)
 	require.LessOrEqual(knownbug.ExpectFailure(t), model.callCount.Load(), int64(budget), "paid calls")
 }

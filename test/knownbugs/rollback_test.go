@@ -54,7 +54,7 @@ func (c *testCluster) computeTwoHistories(observe func()) {
 	c.StartWorkers(1)
 	c.runCommand("wait", "town")
 	observe()
-	c.restartServers((*cluster.Process).SwapDisk)
+	c.swapDisksAndRecover()
 	c.runCommand("wait", "town")
 	observe()
 }

@@ -5,6 +5,10 @@ import "testing"
 // plantedStorageBugs need an order of events that only a scripted test produces. file is relative to internal/storage/.
 var plantedStorageBugs = []scriptedBug{
 	{
+		"recovery that skips shards with leaders", "placement/recovery.go", "2*len(listLostNodes(next, shard))", "0",
+		"outstep/internal/storage/placement", "TestCore_RecoverCluster_CoversAShardWithALeaderThatMovesToLostServers",
+	},
+	{
 		"recovery that trusts routes", "placement/recovery.go", "2*len(followerIDs) <= voterCount", "voterCount < 0",
 		"outstep/internal/storage/placement", "TestCore_RecoverCluster_WaitsForALeaderWhoseFollowersAreEmpty",
 	},

@@ -162,3 +162,16 @@ func TestCore_RecoverCluster_WaitsForALeaderWhoseFollowersAreEmpty(t *testing.T)
 	_, err := c.nodes[1].core.RecoverCluster(&pb.RecoveryRequest{})
 	require.ErrorIs(t, err, ErrPending)
 }
+
+func TestCore_RecoverCluster_CoversAShardWithALeaderThatMovesToLostServers(t *testing.T) {
+	c := startCluster(t, 5, 1, 3)
+	c.copyDuration = time.Hour
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{2}}))
+	c.advanceTime(stableUptime)
+	require.ElementsMatch(t, []uint64{1, 3, 4}, c.stored.Shards[0].NodeIds)
+	c.stopNodes(3, 4)
+	c.advanceTime(2 * time.Second)
+	response, err := c.nodes[1].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{3, 4}})
+	require.NoError(t, err)
+	require.Equal(t, []int32{0}, response.Shards)
+}
