@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
-	"outstep/test/fixtures/racedetector"
 )
 
 type cluster struct {
@@ -108,17 +107,6 @@ func (cluster *cluster) fetchPath(t *testing.T, path string) (status int, body s
 	return fetchURL(t, http.DefaultTransport, "http://"+server.Address+path, nil)
 }
 
-// fetchAnswer is fetchPath for a request that must not get status 503. Under the race detector, a healthy server can
-// exceed the 2.5 s after which it gives that status, so only there the request is repeated, as the command line does.
-func (cluster *cluster) fetchAnswer(t *testing.T, path string) (status int, body string) {
-	t.Helper()
-	waitUntil(t, "a server answers "+path, func() bool {
-		status, body = cluster.fetchPath(t, path)
-		return status != http.StatusServiceUnavailable || !racedetector.IsEnabled
-	})
-	return status, body
-}
-
 // fetchURL follows no redirect.
 func fetchURL(t *testing.T, transport http.RoundTripper, url string, header http.Header) (status int, body string) {
 	t.Helper()
@@ -202,14 +190,14 @@ func (run *run) runCommand(name string, arguments ...string) string {
 // fetchBody requires status 200 for a path under the run's URL.
 func (run *run) fetchBody(path string) string {
 	run.t.Helper()
-	status, body := run.cluster.fetchAnswer(run.t, "/v1/runs/"+run.id+path)
+	status, body := run.cluster.fetchPath(run.t, "/v1/runs/"+run.id+path)
 	require.Equal(run.t, http.StatusOK, status, "%s: %.1000s", path, body)
 	return body
 }
 
 func (run *run) requireHTTPError(path string, expectedStatus int, expectedCode string) {
 	run.t.Helper()
-	status, body := run.cluster.fetchAnswer(run.t, "/v1/runs/"+run.id+path)
+	status, body := run.cluster.fetchPath(run.t, "/v1/runs/"+run.id+path)
 	require.Equal(run.t, expectedStatus, status, "%s: %.1000s", path, body)
 	failure := parseJSON[map[string]map[string]string](run.t, body)["error"]
 	require.Equal(run.t, expectedCode, failure["code"], path)

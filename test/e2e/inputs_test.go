@@ -406,7 +406,7 @@ func TestAcknowledgedInputsAreDeliveredOnceWhileServersAreKilled(t *testing.T) {
 			sender.Store(startInputSender(run, 12))
 			for index := range 4 {
 				sender.Load().waitForInputs(5)
-				_, body := cluster.fetchAnswer(t, "/v1/cluster")
+				_, body := cluster.fetchPath(t, "/v1/cluster")
 				leaderID := parseJSON[struct{ Shards []struct{ Leader int } }](t, body).Shards[0].Leader
 				victims := [][]*localcluster.Process{{cluster.Servers[max(leaderID, 1)-1]}, cluster.Workers[:1],
 					cluster.Servers}[index%3]

@@ -34,10 +34,9 @@ import (
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/statemachine"
 	"outstep/test/fixtures/loopback"
-	"outstep/test/fixtures/racedetector"
 )
 
-const testTimeout = racedetector.Slowdown * 30 * time.Second
+const testTimeout = 30 * time.Second
 
 func TestMain(m *testing.M) {
 	flag.Parse()
