@@ -647,7 +647,7 @@ components:
         worker: {type: string}
         age_seconds: {type: number, description: "The time since the step's first attempt began, or 0"}
         failure_count: {type: integer}
-        cause: {type: string, enum: ["", nearby, followed, traveler, max_skew, lookahead]}
+        cause: {type: string, enum: ["", nearby, followed, traveler, max_skew, lookahead, min_step_duration]}
         retry_delay_seconds: {type: number, description: "The remaining time of the phase backoff, or 0"}
     Submission:
       type: object

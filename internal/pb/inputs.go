@@ -41,3 +41,15 @@ func (list *ExternalInputList) SplitDueInputs(cursor *InputCursor) ([]world.Exte
 	}
 	return world.SplitDueInputs(due, world.Step(cursor.GetBirthStep()))
 }
+
+// KeepHighestMaxSkew prepares spec to replace previous, under whose rules steps may have been saved.
+func (spec *RunSpec) KeepHighestMaxSkew(previous *RunSpec) {
+	if spec.HighestMaxSkew = int32(previous.GetRules().MaxSkew); spec.HighestMaxSkew <= spec.GetMaxSkew() {
+		spec.HighestMaxSkew = 0
+	}
+}
+
+// GetCurrentSkewLimit is Rules.GetSkewLimit for the steps that have yet to begin.
+func (spec *RunSpec) GetCurrentSkewLimit() world.Step {
+	return min(spec.GetRules().GetSkewLimit(), world.Step(spec.GetMaxSkew()))
+}

@@ -21,7 +21,7 @@ func (spec *RunSpec) GetRules() world.Rules {
 		Width: spec.GetWidth(), Height: spec.GetHeight(),
 		Radius: spec.GetRadius(), MaxSpeed: spec.GetMaxSpeed(),
 		Metric:       world.Metric(spec.GetMetric()),
-		MaxSkew:      world.Step(spec.GetMaxSkew()),
+		MaxSkew:      world.Step(max(spec.GetMaxSkew(), spec.GetHighestMaxSkew())),
 		MaxNeighbors: int(spec.GetMaxNeighbors()),
 		Lookahead:    world.Step(spec.GetLookahead()),
 		HasBirths:    spec.HasBirths(),

@@ -22,18 +22,19 @@ type document struct {
 		Width  int64 `json:"width"`
 		Height int64 `json:"height"`
 	} `json:"world"`
-	Radius       int64             `json:"radius"`
-	MaxSpeed     int64             `json:"max_speed"`
-	Metric       string            `json:"metric"`
-	MaxSkew      int32             `json:"max_skew"`
-	Lookahead    int32             `json:"lookahead"`
-	CounterNames []string          `json:"counter_names"`
-	MaxNeighbors int32             `json:"max_neighbors"`
-	MaxAgents    int32             `json:"max_agents"`
-	Params       string            `json:"params"`
-	ParamChanges []paramChange     `json:"param_changes"`
-	Labels       map[string]string `json:"labels"`
-	Agents       struct {
+	Radius          int64             `json:"radius"`
+	MaxSpeed        int64             `json:"max_speed"`
+	Metric          string            `json:"metric"`
+	MaxSkew         int32             `json:"max_skew"`
+	MinStepDuration time.Duration     `json:"min_step_duration"`
+	Lookahead       int32             `json:"lookahead"`
+	CounterNames    []string          `json:"counter_names"`
+	MaxNeighbors    int32             `json:"max_neighbors"`
+	MaxAgents       int32             `json:"max_agents"`
+	Params          string            `json:"params"`
+	ParamChanges    []paramChange     `json:"param_changes"`
+	Labels          map[string]string `json:"labels"`
+	Agents          struct {
 		fileLayout
 		File     string `json:"file"`
 		List     string `json:"list"`
@@ -140,6 +141,9 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		MaxSkew: document.MaxSkew, MaxNeighbors: document.MaxNeighbors, Model: model, Params: document.Params,
 		Lookahead: document.Lookahead, CounterNames: slices.Sorted(slices.Values(document.CounterNames)),
 		Labels: document.Labels, MaxAgents: document.MaxAgents,
+	}
+	if document.MinStepDuration != 0 {
+		spec.MinStepDuration = durationpb.New(document.MinStepDuration)
 	}
 	if keys.hasKey("lookahead") {
 		if err := settings.CheckRange("lookahead", spec.Lookahead, 1, world.MaxSkew); err != nil {

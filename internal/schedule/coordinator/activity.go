@@ -52,6 +52,9 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 	activity.CacheWarning = run.cache.describeCollapse()
 	if !run.isPaused {
 		activity.Bottleneck = run.schedule.GetBottleneck(now).String()
+		if run.load.phase == phaseLoaded && run.load.isHeldByPace(run.schedule.GetLowestClock()+1) {
+			activity.Bottleneck = dispatch.BottleneckLimit.String()
+		}
 		activity.Stalled = durationpb.New(now - run.lastSaveTime)
 	}
 	if request.GetIncludeCallMetrics() {
@@ -87,6 +90,11 @@ func (core *Core) ExplainAgent(now time.Duration, uid world.RunUID, agent world.
 		chain = append(chain, run.convertStepStatus(step))
 		if !isBlocker || !run.load.board.MayHaveUnknownSteps(agent) {
 			certainCount = len(chain)
+		}
+		if isWaiting := step.Phase == dispatch.PhaseThrottled || step.Phase == dispatch.PhaseSaving; isWaiting &&
+			run.load.isHeldByPace(step.Step) {
+			chain[len(chain)-1].Phase, chain[len(chain)-1].Cause = string(dispatch.PhaseThrottled), "min_step_duration"
+			return &pb.Explanation{Chain: chain}, nil
 		}
 		if step.Phase != dispatch.PhaseBlocked && step.Phase != dispatch.PhaseThrottled {
 			// A region may have advanced the last blocker, and then the idle ones that seem to wait for it.

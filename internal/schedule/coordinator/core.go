@@ -123,7 +123,7 @@ func New(config Config) *Core {
 		}
 	}
 	for uid, standby := range core.standbyRuns {
-		if core.runs[uid] == nil || standby.GetSpec().GetSteps() != core.catalog.Get(uid).GetSpec().GetSteps() {
+		if core.runs[uid] == nil || !hasEqualLimits(standby.GetSpec(), core.catalog.Get(uid).GetSpec()) {
 			core.removeStandby(uid)
 		}
 	}

@@ -233,6 +233,7 @@ func (run *activeRun) inheritSteps(mirror *Mirror) {
 		run.load.inherited = inheritedSteps{mirror.knownClocks, board.GetLowestSavedClock(), highestStep}
 	}
 	run.wasLoaded = true
+	run.load.hasSettled = hasOwnStepCap(run.load.spec) // See Mirror.Finish.
 }
 
 // getStep may return the step of an earlier agent with the index, which is at most the first step of the current one.

@@ -176,8 +176,9 @@ func (mirror *Mirror) IsCaughtUp(generation uint64) bool {
 // Finish checks the cut of a Mirror that is caught up. Without an error, the Mirror may end the Load operation.
 func (mirror *Mirror) Finish(load Operation) error {
 	board, firstStep, ids := mirror.board, mirror.GetFirstStep(), load.IDs
-	if actual, expected := mirror.config.Spec.GetSteps(), load.Mirror.Spec.GetSteps(); actual != expected {
-		return fmt.Errorf("the standby ends at step %d, but the run at step %d", actual, expected)
+	if actual := mirror.config.Spec; !hasEqualLimits(actual, load.Mirror.Spec) {
+		return fmt.Errorf("the standby's last step %d or max_skew %d is outdated",
+			actual.GetSteps(), actual.GetMaxSkew())
 	}
 	if board == nil ||
 		board.CountLiving() > 0 && getFirstLoadedStep(mirror.config.Spec, board.GetLowestSavedClock()) < firstStep {
@@ -196,6 +197,9 @@ func (mirror *Mirror) Finish(load Operation) error {
 	mirror.finishInputs(load)
 	if mirror.inconsistency == nil {
 		mirror.inconsistency = checkCut(board, ids, len(mirror.shards))
+	}
+	if mirror.inconsistency == nil && hasOwnStepCap(load.Mirror.Spec) {
+		board.DeriveIdleSteps() // The cap may then fall below the highest clock.
 	}
 	mirror.prepared = dispatch.PrepareLoad(mirror.config.Spec, board)
 	for shard := range mirror.shards {

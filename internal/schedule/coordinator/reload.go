@@ -2,8 +2,8 @@ package coordinator
 
 import "fmt"
 
-// A loaded run is loaded again, in a new generation, if its last step rises, its tables lack a path or a state, or its
-// list of reopenings is full. No other run notices, and no call is repeated:
+// A loaded run is loaded again, in a new generation, if its last step or highest max_skew rises, its tables lack a
+// path or a state, or its list of reopenings is full. No other run notices, and no call is repeated:
 //
 //  1. The dispatcher keeps the run's calls, as calls that need a recheck, and starts no other.
 //  2. Every worker takes the generation from those calls, as at the end of a session. A shard acknowledges a record of
@@ -24,6 +24,9 @@ func (core *Core) reloadIfExtended(run *activeRun) {
 	if steps := run.description.GetSpec().GetSteps(); steps > run.load.spec.GetSteps() {
 		core.removeStandby(run.uid)
 		core.requestReload(run, fmt.Errorf("it was extended to step %d", steps))
+	} else if !hasEqualLimits(run.description.GetSpec(), run.load.spec) {
+		core.removeStandby(run.uid)
+		core.requestReload(run, fmt.Errorf("its max_skew was raised to %d", run.description.GetSpec().GetMaxSkew()))
 	}
 }
 

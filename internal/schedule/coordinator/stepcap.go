@@ -28,6 +28,11 @@ type stepPace struct {
 	isActive    bool
 }
 
+// hasEqualLimits reports whether a scoreboard that was built for one spec of a run serves the other.
+func hasEqualLimits(first, second *pb.RunSpec) bool {
+	return first.GetSteps() == second.GetSteps() && first.GetRules().GetSkewLimit() == second.GetRules().GetSkewLimit()
+}
+
 func hasOwnStepCap(spec *pb.RunSpec) bool {
 	return spec.GetMinStepDuration() != nil || spec.GetMaxSkew() < spec.GetHighestMaxSkew()
 }
@@ -43,11 +48,13 @@ func (load *load) observeSettlement() { load.hasSettled = load.hasSettled || loa
 // updateStepCap follows each change of a loaded run's lowest clock, settings or inputs.
 func (core *Core) updateStepCap(run *activeRun) {
 	load, spec := run.load, run.description.GetSpec()
-	if load.phase != phaseLoaded || !run.excludesRegions() && load.board.GetStepCap() == world.MaxStep {
+	if load.phase != phaseLoaded || !run.excludesRegions() && !run.isCapWatched &&
+		load.board.GetStepCap() == world.MaxStep {
 		return
 	}
 	core.revokeRegions(run, "the run has inputs, a min_step_duration or a lowered max_skew")
 	core.advanceInputTable(run)
+	load.observeSettlement()
 	step := core.advancePace(run)
 	if spec.GetMaxSkew() < spec.GetHighestMaxSkew() {
 		step = min(step, load.board.GetLowestSavedClock()+world.Step(spec.GetMaxSkew()))
@@ -78,10 +85,8 @@ func (core *Core) advancePace(run *activeRun) world.Step {
 	case !pace.isActive && startedStep == world.Step(load.spec.GetFirstStep()):
 		*pace = stepPace{allowedStep: startedStep + 1, isWaiting: true, isActive: true}
 	case !pace.isActive:
+		// After a load, startedStep is only a bound.
 		*pace = stepPace{allowedStep: highestClock, startTime: core.now, isActive: true}
-		if load.hasSettled {
-			pace.allowedStep = startedStep
-		}
 	case pace.isWaiting && startedStep >= pace.allowedStep:
 		pace.startTime, pace.isWaiting = core.now, false
 	case !pace.isWaiting && core.now >= pace.startTime+duration:
@@ -90,13 +95,15 @@ func (core *Core) advancePace(run *activeRun) world.Step {
 	return pace.allowedStep
 }
 
+// isHeldByPace reports whether step waits for min_step_duration.
+func (load *load) isHeldByPace(step world.Step) bool {
+	return load.pace.isActive && !load.pace.isWaiting && step > load.pace.allowedStep
+}
+
 // updateWatchedCaps follows each decision of the dispatcher.
 func (core *Core) updateWatchedCaps() {
 	core.cappedRuns = slices.DeleteFunc(core.cappedRuns, func(run *activeRun) bool {
-		if load := run.load; load.phase == phaseLoaded {
-			load.observeSettlement()
-			core.updateStepCap(run)
-		}
+		core.updateStepCap(run)
 		run.isCapWatched = run.load.phase == phaseLoaded && (run.load.pace.isActive || !run.load.hasSettled)
 		return !run.isCapWatched
 	})

@@ -16,10 +16,21 @@ func (run *Run) FindLastStartedStep(agent world.AgentIndex) world.Step {
 	return last
 }
 
-// SetStepCap is scoreboard.Scoreboard.SetStepCap. It also applies to predictions.
+// SetStepCap is scoreboard.Scoreboard.SetStepCap. It also applies to predictions, and to released steps that have not
+// begun. Only a lower cap costs a visit of every agent.
 func (run *Run) SetStepCap(step world.Step) {
-	if step != run.board.GetStepCap() {
-		run.activate()
-		run.board.SetStepCap(step)
+	previous := run.board.GetStepCap()
+	if step == previous {
+		return
+	}
+	run.activate()
+	run.board.SetStepCap(step)
+	for agent := world.AgentIndex(0); step < previous && int(agent) < len(run.agents); agent++ {
+		if state := &run.agents[agent]; state.IsReleased && !state.WasAttempted() && state.calls == nil &&
+			run.getNextStep(agent) > step {
+			run.ready.Remove(&state.Agent)
+			state.IsReleased = false
+			run.board.WithdrawRelease(agent)
+		}
 	}
 }

@@ -174,6 +174,9 @@ func (reader *Reader) ReadTrailer() (*pb.BackupTrailer, error) {
 	expectedSpec := proto.CloneOf(earlier.GetSpec())
 	expectedSpec.Model, expectedSpec.ParamChanges = later.GetSpec().GetModel(), later.GetSpec().GetParamChanges()
 	expectedSpec.Origin, expectedSpec.Labels = later.GetSpec().GetOrigin(), later.GetSpec().GetLabels()
+	expectedSpec.MaxSkew = min(later.GetSpec().GetMaxSkew(), int32(reader.cut.rules.MaxSkew))
+	expectedSpec.MinStepDuration = later.GetSpec().GetMinStepDuration()
+	expectedSpec.KeepHighestMaxSkew(earlier.GetSpec())
 	if expectedSpec.HasBirths() {
 		expectedSpec.MaxAgents = max(expectedSpec.MaxAgents, later.GetSpec().GetMaxAgents())
 	}

@@ -165,6 +165,7 @@ func buildTrailer(
 	}
 	if run.GetRewindGeneration() != earlierRun.GetRewindGeneration() || mayHaveForked(earlierShards, shards) ||
 		run.GetSpec().GetSteps() != earlierRun.GetSpec().GetSteps() ||
+		run.GetSpec().GetRules() != earlierRun.GetSpec().GetRules() ||
 		len(run.ListAnswerChanges()) != len(earlierRun.ListAnswerChanges()) {
 		return nil, errHistoryChanged
 	}

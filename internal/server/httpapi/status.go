@@ -129,7 +129,7 @@ func buildStatus(
 		RunReference: getReference(run), RejectedResponse: string(run.GetRejectedResponse()),
 		AgentCount: run.CountIDs(progress), MaxAgents: int(spec.GetMaxAgents()),
 		FirstStep: world.Step(spec.GetFirstStep()), Steps: world.Step(spec.GetSteps()),
-		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: spec.GetRules().GetSkewLimit(),
+		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: spec.GetCurrentSkewLimit(),
 		MinStep: run.GetCompleteStep(progress), MaxStep: world.Step(progress.GetMaxStep()),
 		SavedSteps: progress.GetSavedSteps(), IdleSteps: progress.GetIdleSteps(),
 		ReusedSteps: progress.GetReusedSteps(), SkippedSteps: progress.GetSkippedSteps(),

@@ -39,7 +39,8 @@ func listDifferences(saved, submitted *pb.RunSpec) (differences []difference) {
 	return append(compareFields("", saved.ProtoReflect(), submitted.ProtoReflect()), differences...)
 }
 
-// compareFields omits param_changes, the URLs, and the origin, for which the digest of the agents decides.
+// compareFields omits param_changes, the URLs, highest_max_skew, which no scenario has, and the origin,
+// for which the digest of the agents decides.
 func compareFields(prefix string, saved, submitted protoreflect.Message) (differences []difference) {
 	fields := saved.Descriptor().Fields()
 	for index := range fields.Len() {
@@ -47,7 +48,8 @@ func compareFields(prefix string, saved, submitted protoreflect.Message) (differ
 		path, before, after := prefix+string(field.Name()), saved.Get(field), submitted.Get(field)
 		name := cmp.Or(scenarioNames[path], path)
 		switch {
-		case before.Equal(after) || path == "param_changes" || path == "model.urls" || path == "origin":
+		case before.Equal(after) || path == "param_changes" || path == "model.urls" || path == "origin",
+			path == "highest_max_skew":
 		case field.IsMap():
 			for _, text := range compareEntries(name+".", formatMap(field, before), formatMap(field, after)) {
 				differences = append(differences, difference{path, text})

@@ -30,7 +30,7 @@ var (
 		"model.max_skipped_steps",
 		"model.openai.prompt_cache_key", "model.openai.served_models", "model.openai.context_tokens",
 		"model.openai.stream", "model.openai.allow_prose",
-		"labels",
+		"labels", "max_skew", "min_step_duration",
 		"param_changes", // The coordinator checks their steps.
 	}
 	answerSettingPrefixes = []string{"model.version", "model.openai", "model.stub"}
@@ -125,6 +125,7 @@ func applyResubmission(
 		spec.Origin = entry.GetSpec().GetOrigin()
 	}
 	previous := entry.GetSpec()
+	spec.KeepHighestMaxSkew(previous)
 	if err := keepParamChanges(previous, spec, request.GetExplicitKeys()); err != nil {
 		return nil, err
 	}

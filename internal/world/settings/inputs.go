@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"time"
 	"unicode/utf8"
 
 	"outstep/internal/pb"
@@ -31,4 +32,15 @@ func ValidateListedInput(spec *pb.RunSpec, input *pb.ExternalInput) error {
 		lowestStep = spec.GetFirstStep() + 1
 	}
 	return cmp.Or(ValidateInputContent(input), CheckRange("step", input.GetStep(), lowestStep, world.MaxStep))
+}
+
+// maxStepDuration keeps every deadline far from an overflow.
+const maxStepDuration = 365 * 24 * time.Hour
+
+func validateStepLimits(spec *pb.RunSpec) error {
+	duration := spec.GetMinStepDuration().AsDuration()
+	if spec.GetMinStepDuration() != nil && (duration <= 0 || duration > maxStepDuration) {
+		return NewKeyError("min_step_duration", "must be between 0s and %v, got %v", maxStepDuration, duration)
+	}
+	return CheckRange("highest_max_skew", spec.GetHighestMaxSkew(), 0, world.MaxSkew)
 }

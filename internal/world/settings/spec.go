@@ -59,6 +59,7 @@ func ValidatePartialSpec(spec *pb.RunSpec) error {
 		CheckRange("max_speed", spec.GetMaxSpeed(), 0, world.MaxCoordinate),
 		CheckRange("metric", spec.GetMetric(), pb.Metric_METRIC_EUCLIDEAN, pb.Metric_METRIC_CHEBYSHEV),
 		CheckRange("max_skew", spec.GetMaxSkew(), 1, world.MaxSkew),
+		validateStepLimits(spec),
 		CheckRange("max_neighbors", spec.GetMaxNeighbors(), 0, math.MaxInt32),
 		CheckRange("model.kind", model.GetKind(), pb.ModelKind_MODEL_KIND_HTTP, pb.ModelKind_MODEL_KIND_STUB),
 		CheckRange("model.max_calls_per_second", model.GetMaxCallsPerSecond(), 0, 1e9),
