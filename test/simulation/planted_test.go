@@ -224,6 +224,10 @@ var plantedCoreBugs = []plantedBug{
 		`case missingLogs != "":`, "case false:", "lost majority",
 	},
 	{
+		"recovery: a copy is an original", "storage/raftlog/raftlog.go",
+		"retired.IsCopied = true", "retired.IsCopied = false", "lost majority",
+	},
+	{
 		"recovery: a copy is a lost log", "storage/raftlog/raftlog.go",
 		"clearRaftID(l.state, true)", "clearRaftID(l.state, false)", "no progress",
 	},

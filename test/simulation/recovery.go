@@ -47,7 +47,10 @@ func (s *Simulation) needsAnyRecovery() bool {
 func (s *Simulation) clearRepairedLosses() {
 	for shard, h := range s.history {
 		members := h.configuration.GetMembers()
-		isGone := func(member *pb.ShardMember) bool { return s.isGone(member.NodeId) }
+		// An emptied server is a member for a while before it creates its replica.
+		isGone := func(member *pb.ShardMember) bool {
+			return s.isGone(member.NodeId) || s.getServer(member.NodeId).getReplica(shard) == nil
+		}
 		isIncomplete := func(server *server) bool {
 			r := server.getReplica(shard)
 			return server.replicas == nil || r != nil && (!r.status.IsReady || r.isDamaged() ||
