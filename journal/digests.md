@@ -70,6 +70,30 @@ A replica that had lost a run's metadata also went on denying that run after the
 nor leads, but keeps its data. One whose unfinished steps had a gap reopened itself without end, since its digests matched. It now takes a
 peer's checkpoint.
 
+**Serving before the comparison was wrong.** A replica with a changed record or a missing catalog entry answered from it during the pass. It now
+serves only once a majority of the voters have its sum, which its header records, so two of three suffice. That deleted the check of messages ahead
+of the pass. The cost is an outage at the upgrade, as long as the pass: a first command on a store of 61 MB took 2.3 to 4.2 s on a loaded machine,
+and a second one 0.3 s. Comparing each read with a second replica would avoid that, but is the mechanism that digests replaced. Two consequences:
+
+- `outstep run` would have timed out after 30 s and stopped the servers. A response header now restarts a command's timeout while the pass advances.
+- A record that is corrupt on every replica stops every pass, and the shard could then not even delete that run. Such replicas serve unconfirmed.
+
+## A message that is lost with its digest
+
+An empty bucket has no digest, so an inbox read took that pair for no message. A fork's carried messages were in no total at all.
+
+| Option | Why not, or cost |
+| --- | --- |
+| Derive the digests from the senders' records on each read | An agent that slept for 500 steps would read 500 steps of everyone's records. |
+| A third key for each recipient and period | It costs about 3 µs for each message, and can be lost with the other two. |
+| **Compare the run's total before the read** | The total cannot vanish unnoticed, because the records' digests remain. |
+
+Files are immutable, so the comparison holds until a flush or compaction rewrites those digests, and the sum of a finished period until its own are.
+`BenchmarkVerifyMessageDigests` has 1.44 million messages in 4.5 periods. The comparison took 236 ms after a start and 23 ms after a flush, on a loaded
+machine. So the first inbox read after a start costs about 0.16 s for each million messages of that run on the shard.
+
+A planted bug that skips the comparison was not caught within a few minutes of seeds, so I dropped it. Unit tests cover each period and carried messages.
+
 ## Backups
 
 A backup needed no new format. Its scan now verifies what it reads, and the file's own checksums and its cut verify the rest.
@@ -99,7 +123,15 @@ A voter that had missed 160 records of 900 KB, in a shard of 0.9 to 1.3 GB, took
 | Fourth release | 6.29, 6.60, 6.39, 7.47 | The same |
 | With digests | 2.37, 2.22, 2.56, 2.55 | 4.36, 3.93, 4.62, 4.82 |
 
-The verification uses one core. The third release was healthy sooner because it did not verify content at all.
+That verification used one core, and the third release does not verify content at all. It now divides the steps among three quarters of the cores.
+These are the seconds until the cluster was healthy, on an idle machine, with the commits alternating:
+
+| Shard, and the receiver's cores | Third release | Now | Of which verification |
+| --- | --- | --- | --- |
+| 700 records of 900 KB, 8 cores | 1.59, 1.66, 2.43 | 1.94, 1.99, 2.57 | 0.26 to 0.31 |
+| 860 such records, 2 cores | 2.00, 2.67, 3.33 | 2.86, 3.40, 4.57 | 0.70 to 1.84 |
+
+So it is still 20 to 30% slower. The sender checks each file before it sends it, one at a time; overlapping those is the next thing to try.
 
 | Lines without tests | Fourth release | With digests |
 | --- | --- | --- |
@@ -107,12 +139,24 @@ The verification uses one core. The third release was healthy sooner because it 
 | Scrub | 992 | 628 |
 | Digests: writing, verifying, totals and migration | 0 | 1,006 |
 
+A later count covers bootstrap and recovery too. It is `wc -l` of the Go files other than tests, in whole packages where possible:
+
+| Files | Fourth release | Now |
+| --- | --- | --- |
+| `storage/{consensus,placement,datadir,raftlog,replica}` | 12,590 | 12,272 |
+| `server/{scrub,health}` and `cli/cluster*` | 1,940 | 1,667 |
+| The store's files for damage, comparison, repair and verification | 2,358 | 2,069 |
+| **Together** | **16,888** | **16,008** |
+| The store's `digest*`, `bucketreader` and `verifiedranges`, of which 240 migrate old data | 0 | 1,173 |
+
+With the digests themselves, the code has grown by 293 lines.
+
 ## Limits
 
-- Until a scrub has compared the run's total, an inbox read omits the messages of a bucket that has lost its digest too.
+- A metadata key that is lost together with its digest is in no total.
 - A replica that applies the log wrongly, as after a bit flip in memory before the hash, has matching digests. The comparison of replicas would
   have found that. The simulation still compares replicas key by key, which guards against a nondeterministic `Apply`.
-- Content other than messages that was wrong before the upgrade is served until the comparison has ended. It is a known issue.
+- Content that was wrong before the upgrade is served if a majority has it, or if damage that no replica can repair prevents the comparison.
 - A table with a block that no replica can read is still not repaired elsewhere, and its shard cannot move. Replacing a part of its range would
   drop the readable keys around that block. A table that is lost whole has none, so it is now refilled as far as the peers reach.
 - The first read of a step that a rewind has discarded before reads all its records, even for a failover that needs only summaries.

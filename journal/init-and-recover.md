@@ -34,16 +34,24 @@ can need the command too, if a server or worker remembers later steps.
 Block-level snapshots keep their ids and hold an ordinary election. A worker's commit only delays that until all voters have answered.
 Blocking it would let a worker that slept through a recovery stop a majority that has only crashed.
 
-## One old copy can still complete a majority
+## A copy counts only while no log is missing
 
-Server 3 lags, server 1 starts on an older copy, and server 2 starts before its volume is mounted. With no surviving worker, the shard
+Server 3 lags, server 1 starts on an older copy, and server 2 starts before its volume is mounted. With no surviving worker, the first rule
 continued and replaced all 84 records that had been served since the copy. Only the absent volume records that anything followed it.
 If the cluster had stopped at the time of the copy, and server 1 had been moved and server 2 erased, the three directories would be the same.
-That majority has only moved, and must continue by itself, so no rule over those directories can satisfy both cases.
+So no rule can both let every moved directory count and keep saved steps.
 
-Waiting whenever the majority needs a copy while another voter is empty would close the gap. It was rejected, because a move after the loss
-of one disk would then need `cluster recover`. An operator's statement that a directory is a restored copy would supply the missing fact.
-`TestAnOldCopyAndALaggingReplicaWaitForAnUnmountedVolume` is expected to fail.
+| Option | Result |
+| --- | --- |
+| Record a clean shutdown in the directory | A copy of a cleanly stopped server is just as old once that server has restarted. |
+| Compare the copy with a peer's watermark | A lagging peer has the same watermark for an old copy as for a current one. |
+| An operator's flag for a move | Every move of a whole cluster would need it, and the flag would stay in the unit file for the next restore. |
+| Count copies if they are a majority by themselves | An old copy and a moved, lagging directory would still replace the steps of an unmounted volume. |
+| **Count copies only if every voter has its log** | A committed entry is on a majority, so it is lost only if a majority are older copies. |
+
+A log marks its retired ids when it finds that it is a copy, and a rename within a file system is no copy. Moving one server, or all, needs no
+command. The cost is `cluster recover` when copies are needed for a majority while another voter's log is gone: after a move during the
+replacement of a disk, or a restore of only some directories. I had rejected this rule for that cost, which is one command against a silent loss.
 
 ## What the command permits
 
@@ -72,7 +80,7 @@ The expectation was that the rules for copies and for silent servers would go to
 
 - A recovery at new addresses cannot tell a move, whose removed servers must stop, from a rehearsal on copies, whose originals must not.
   A new cluster id does not help, since the removal notice has to cross it.
-- An old copy counts as a log if no witness runs. Waiting for every known server is what keeps it and a stale peer from continuing.
+- Old copies of all voters count as logs if no witness runs. Waiting for every known server keeps them from continuing a shard that has moved.
 
 Older entries call a quorum recovery a founding, and its proposer the founder.
 
@@ -84,3 +92,7 @@ that lost a log, so a shard that asks for it after crashes or moves fails the se
 
 The majority rule masked three planted bugs. Waiting for a silent server now needs an old copy to matter, and the fault test of it also
 removes the rule. A recovery that trusts a stale route is corrected by the next command, so a unit test catches it instead.
+
+Half of those seeds now start one of the servers on an older copy instead. 600 seeds with 2,336 outages passed, and the third seed catches a copy
+that counts as an original. One of 300 membership seeds stalled, because the simulated operator took an emptied member without a replica for
+repaired, and withheld the command.
