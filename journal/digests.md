@@ -153,7 +153,8 @@ With the digests themselves, the code has grown by 293 lines.
 
 ## Limits
 
-- A metadata key that is lost together with its digest is in no total.
+- A metadata key that is lost together with its digest is in no total, and is a known issue. Such keys are overwritten, so a total would
+  make `Apply` read each old digest.
 - A replica that applies the log wrongly, as after a bit flip in memory before the hash, has matching digests. The comparison of replicas would
   have found that. The simulation still compares replicas key by key, which guards against a nondeterministic `Apply`.
 - Content that was wrong before the upgrade is served if a majority has it, or if damage that no replica can repair prevents the comparison.

@@ -11,6 +11,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
 )
 
 // loseBucket has the effect of a flush that drops the bucket of key and its digest.
@@ -105,4 +106,11 @@ func BenchmarkVerifyMessageDigests(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestGetRun_DeniesNoRunWhoseNameIsLostTogetherWithItsDigest(t *testing.T) {
+	store := openWithEveryPrefix(t)
+	loseBucket(t, store, makeNameKey("town", testUID))
+	_, err := store.GetRun("town")
+	require.NotErrorIs(knownbug.ExpectFailure(t), err, ErrRunNotFound)
 }
