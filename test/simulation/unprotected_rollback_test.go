@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"outstep/internal/pb"
 )
@@ -16,6 +18,7 @@ const rollbackCheckTimeout = 1450 * time.Millisecond
 
 // rollbackWatcher detects the trigger of the known bug in journal/bugs/reverted-disk-voted.md: a replica on a reverted
 // disk sends Raft messages under its old Raft id, because its wait for a peer that it has not heard has timed out.
+// Or its wait for the election of a peer with a greater log has, and it votes for a lesser one before any leader.
 type rollbackWatcher struct {
 	*Simulation
 	// revertedRaftIDs is indexed by shard.
@@ -23,7 +26,10 @@ type rollbackWatcher struct {
 	// startTimes and heardNodes are indexed by boot id.
 	startTimes map[uint64]time.Duration
 	heardNodes map[uint64][]uint64
-	hasTrigger bool
+	hasLeader  map[uint64]bool
+	// lastEntries has the term and index in each node's latest status, by shard.
+	lastEntries map[int]map[uint64][]uint64
+	hasTrigger  bool
 }
 
 func (w *rollbackWatcher) observeSend(shard int, message *pb.ReplicaMessage) {
@@ -34,8 +40,32 @@ func (w *rollbackWatcher) observeSend(shard int, message *pb.ReplicaMessage) {
 	if message.ToBoot != 0 && !slices.Contains(w.heardNodes[boot], message.To) {
 		w.heardNodes[boot] = append(w.heardNodes[boot], message.To)
 	}
-	if message.Raft != nil && slices.Contains(w.revertedRaftIDs[shard], message.FromRaftId) &&
-		len(w.heardNodes[boot]) < fixedServerCount-1 && w.now-w.startTimes[boot] >= rollbackCheckTimeout {
+	if status := message.Status; status != nil {
+		if w.lastEntries[shard] == nil {
+			w.lastEntries[shard] = map[uint64][]uint64{}
+		}
+		w.lastEntries[shard][message.From] = []uint64{status.LastTerm, status.LastIndex}
+	}
+	if message.Raft == nil || !slices.Contains(w.revertedRaftIDs[shard], message.FromRaftId) {
+		return
+	}
+	var candidate uint64
+	switch raftpb.MessageType(message.Raft.GetType()) {
+	case raftpb.MsgVote:
+		candidate = message.From
+	case raftpb.MsgVoteResp:
+		if !message.Raft.GetReject() {
+			candidate = message.To
+		}
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		w.hasLeader[boot] = true
+	default:
+	}
+	isGreater := func(last []uint64) bool { return slices.Compare(last, w.lastEntries[shard][candidate]) > 0 }
+	votesForLesserLog := candidate != 0 && !w.hasLeader[boot] &&
+		slices.ContainsFunc(slices.Collect(maps.Values(w.lastEntries[shard])), isGreater)
+	if (len(w.heardNodes[boot]) < fixedServerCount-1 || votesForLesserLog) &&
+		w.now-w.startTimes[boot] >= rollbackCheckTimeout {
 		w.hasTrigger = true
 	}
 }
@@ -65,7 +95,8 @@ func TestSeedsWithUnprotectedRollbacks(t *testing.T) {
 			t.Parallel()
 			w := &rollbackWatcher{
 				revertedRaftIDs: map[int][]uint64{}, startTimes: map[uint64]time.Duration{},
-				heardNodes: map[uint64][]uint64{},
+				heardNodes: map[uint64][]uint64{}, hasLeader: map[uint64]bool{},
+				lastEntries: map[int]map[uint64][]uint64{},
 			}
 			_, err := runScript(*firstSeed+offset, getLog(), func(s *Simulation) {
 				w.Simulation, s.onSend = s, w.observeSend
