@@ -93,29 +93,41 @@ func (queue *writeQueue) flushMessages(batch *pebble.Batch) error {
 // stageMessages replaces a message that an earlier attempt has staged, also in the run's total. The write buffer
 // never has one.
 func (update *update) stageMessages(run *run, messages []*pb.Message) error {
+	if len(messages) == 0 {
+		return nil
+	}
 	if update.stagedDigests == nil {
 		update.stagedDigests = map[string]digest{}
 	}
-	for _, message := range messages {
-		key := convertMailboxKey(message.GetKey())
-		if !run.hasAgent(key.recipient) || key.Step > run.firstStep {
-			continue
+	digestKeys := makeDigestRange(makeRunRange(prefixCarried, run.uid))
+	return useIterator(update.store.database, digestKeys, func(digests *pebble.Iterator) (err error) {
+		for index := 0; index < len(messages) && err == nil; index++ {
+			err = update.stageMessage(run, messages[index], digests)
 		}
-		storedKey := appendMessageKey(nil, prefixCarried, run.uid, key)
-		payload, err := proto.MarshalOptions{Deterministic: true}.Marshal(
-			&pb.Message{From: message.GetFrom(), Body: message.GetBody()})
-		previous, isInBatch := update.stagedDigests[string(storedKey)]
-		if !isInBatch && err == nil {
-			previous, err = readStoredDigest(update.store.database, makeDigestKey(storedKey))
-		}
-		if err = cmp.Or(err, writeValue(update.batch, storedKey, payload)); err != nil {
-			return err
-		}
-		staged := hashEntry(storedKey, payload)
-		update.stagedDigests[string(storedKey)] = staged
-		run.pending.digests.changes.addDigest(makeTotalID(run.uid), staged.subtract(previous))
+		return err
+	})
+}
+
+func (update *update) stageMessage(run *run, message *pb.Message, digests *pebble.Iterator) (err error) {
+	key := convertMailboxKey(message.GetKey())
+	if !run.hasAgent(key.recipient) || key.Step > run.firstStep {
+		return nil
 	}
-	return nil
+	storedKey := appendMessageKey(nil, prefixCarried, run.uid, key)
+	previous, isInBatch := update.stagedDigests[string(storedKey)]
+	digestKey := makeDigestKey(storedKey)
+	if !isInBatch && digests.SeekGE(digestKey) && bytes.Equal(digests.Key(), digestKey) {
+		previous, err = readDigest(digests)
+	}
+	value := &pb.Message{From: message.GetFrom(), Body: message.GetBody()}
+	payload, encodingErr := proto.MarshalOptions{Deterministic: true}.Marshal(value)
+	if err := cmp.Or(err, digests.Error(), encodingErr); err != nil {
+		return err
+	}
+	staged := hashEntry(storedKey, payload)
+	update.stagedDigests[string(storedKey)] = staged
+	run.pending.digests.changes.addDigest(makeTotalID(run.uid), staged.subtract(previous))
+	return writeValue(update.batch, storedKey, payload)
 }
 
 func (store *Store) validateCarriedMessages(messages []*pb.Message) error {
