@@ -589,7 +589,7 @@ components:
         pause_step: {type: integer, description: "The step at which every agent stops, or 0"}
         width: {type: integer}
         height: {type: integer}
-        max_skew: {type: integer, description: The lower of the scenario's max_skew and lookahead}
+        max_skew: {type: integer, description: The lowest of the scenario's max_skew and lookahead and message_delay}
         rejected_response: {type: string}
         agents_digest: {type: string, description: The hexadecimal SHA-256 of the submitted initial states and carried messages}
         labels: {type: object, additionalProperties: {type: string}}
@@ -647,7 +647,7 @@ components:
         worker: {type: string}
         age_seconds: {type: number, description: "The time since the step's first attempt began, or 0"}
         failure_count: {type: integer}
-        cause: {type: string, enum: ["", nearby, followed, traveler, max_skew, lookahead, min_step_duration]}
+        cause: {type: string, enum: ["", nearby, followed, traveler, max_skew, lookahead, message_delay, min_step_duration]}
         retry_delay_seconds: {type: number, description: "The remaining time of the phase backoff, or 0"}
     Submission:
       type: object

@@ -63,9 +63,9 @@ func readInput(
 func (reader *inputReader) readRemoteEffects(ctx context.Context, isCallSaved bool) error {
 	run, request := reader.run, &reader.request
 	sourceStep := max(0, request.Step-reader.rules.Lookahead)
-	if !isCallSaved && sourceStep > run.MinStep {
+	if inboxStep := request.Step - reader.rules.GetMessageDelay(); !isCallSaved && inboxStep > run.MinStep {
 		return fmt.Errorf("the input of step %d is not determined yet: its inbox and totals wait for step %d "+
-			"of every agent", request.Step, sourceStep)
+			"of every agent", request.Step, inboxStep)
 	}
 	totals, err := run.GetTotals(ctx, run.RunReference, sourceStep, sourceStep)
 	if err != nil {

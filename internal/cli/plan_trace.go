@@ -39,7 +39,7 @@ func isUsedByPlan(key string, loaded *scenario.Scenario, hasPilot bool) bool {
 		return isWithin("seed", "steps", "world", "radius", "max_speed", "metric", "max_skew", "max_neighbors",
 			"agents", "from.step", "model.kind", "model.timeout", "model.max_calls_per_second",
 			"model.max_concurrent_calls", "model.calls_per_endpoint", "model.hedging", "model.prediction",
-			"model.dispatch_order", "lookahead", "counter_names", "max_agents")
+			"model.dispatch_order", "lookahead", "message_delay", "counter_names", "max_agents")
 	}
 }
 

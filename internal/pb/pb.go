@@ -24,8 +24,14 @@ func (spec *RunSpec) GetRules() world.Rules {
 		MaxSkew:      world.Step(max(spec.GetMaxSkew(), spec.GetHighestMaxSkew())),
 		MaxNeighbors: int(spec.GetMaxNeighbors()),
 		Lookahead:    world.Step(spec.GetLookahead()),
+		MessageDelay: world.Step(spec.GetMessageDelay()),
 		HasBirths:    spec.HasBirths(),
 	}
+}
+
+// ResolveMessageDelay returns MessageDelay or its default.
+func (spec *RunSpec) ResolveMessageDelay() world.Step {
+	return world.Step(cmp.Or(spec.GetMessageDelay(), spec.GetLookahead()))
 }
 
 // HasBirths reports whether responses may spawn and remove agents.

@@ -1401,6 +1401,8 @@ type RunSpec struct {
 	ReusedRun string `protobuf:"bytes,31,opt,name=reused_run,json=reusedRun,proto3" json:"reused_run,omitempty"`
 	// The steps that a remote effect takes, or 0 if the run has none.
 	Lookahead int32 `protobuf:"varint,13,opt,name=lookahead,proto3" json:"lookahead,omitempty"`
+	// The steps that a message takes if that is less than lookahead, or else 0.
+	MessageDelay int32 `protobuf:"varint,63,opt,name=message_delay,json=messageDelay,proto3" json:"message_delay,omitempty"`
 	// In bytewise order.
 	CounterNames []string `protobuf:"bytes,14,rep,name=counter_names,json=counterNames,proto3" json:"counter_names,omitempty"`
 	// Steps strictly ascend.
@@ -1571,6 +1573,13 @@ func (x *RunSpec) GetReusedRun() string {
 func (x *RunSpec) GetLookahead() int32 {
 	if x != nil {
 		return x.Lookahead
+	}
+	return 0
+}
+
+func (x *RunSpec) GetMessageDelay() int32 {
+	if x != nil {
+		return x.MessageDelay
 	}
 	return 0
 }
@@ -1857,8 +1866,10 @@ type Model struct {
 	CallsPerEndpoint int32              `protobuf:"varint,18,opt,name=calls_per_endpoint,json=callsPerEndpoint,proto3" json:"calls_per_endpoint,omitempty"`
 	Budget           map[string]float64 `protobuf:"bytes,10,rep,name=budget,proto3" json:"budget,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Extra calls allowed per ordinary call; 0 turns the feature off.
-	HedgeBudget       float64            `protobuf:"fixed64,11,opt,name=hedge_budget,json=hedgeBudget,proto3" json:"hedge_budget,omitempty"`
-	PredictionBudget  float64            `protobuf:"fixed64,12,opt,name=prediction_budget,json=predictionBudget,proto3" json:"prediction_budget,omitempty"`
+	HedgeBudget      float64 `protobuf:"fixed64,11,opt,name=hedge_budget,json=hedgeBudget,proto3" json:"hedge_budget,omitempty"`
+	PredictionBudget float64 `protobuf:"fixed64,12,opt,name=prediction_budget,json=predictionBudget,proto3" json:"prediction_budget,omitempty"`
+	// The service may receive inputs that never become true. It allows calls on a guessed inbox.
+	HasNoSideEffects  bool               `protobuf:"varint,64,opt,name=has_no_side_effects,json=hasNoSideEffects,proto3" json:"has_no_side_effects,omitempty"`
 	MaxUsagePerSecond map[string]float64 `protobuf:"bytes,16,rep,name=max_usage_per_second,json=maxUsagePerSecond,proto3" json:"max_usage_per_second,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The most that one call can add to a total, as declared by the user.
 	MaxUsagePerCall map[string]float64 `protobuf:"bytes,17,rep,name=max_usage_per_call,json=maxUsagePerCall,proto3" json:"max_usage_per_call,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
@@ -1988,6 +1999,13 @@ func (x *Model) GetPredictionBudget() float64 {
 		return x.PredictionBudget
 	}
 	return 0
+}
+
+func (x *Model) GetHasNoSideEffects() bool {
+	if x != nil {
+		return x.HasNoSideEffects
+	}
+	return false
 }
 
 func (x *Model) GetMaxUsagePerSecond() map[string]float64 {
@@ -2169,7 +2187,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x04kind\x18\x05 \x01(\x0e2\x1b.outstep.v1.ModelChangeKindR\x04kind\x12'\n" +
 	"\x0fservice_version\x18\x06 \x01(\tR\x0eserviceVersion\x12+\n" +
 	"\x11replaced_versions\x18\a \x03(\tR\x10replacedVersions\x128\n" +
-	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xdf\a\n" +
+	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\x84\b\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +
@@ -2194,6 +2212,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"reused_run\x18\x1f \x01(\tR\treusedRun\x12\x1c\n" +
 	"\tlookahead\x18\r \x01(\x05R\tlookahead\x12#\n" +
+	"\rmessage_delay\x18? \x01(\x05R\fmessageDelay\x12#\n" +
 	"\rcounter_names\x18\x0e \x03(\tR\fcounterNames\x12<\n" +
 	"\rparam_changes\x18\x0f \x03(\v2\x17.outstep.v1.ParamChangeR\fparamChanges\x12%\n" +
 	"\x0eearlier_totals\x18\x10 \x03(\fR\rearlierTotals\x12.\n" +
@@ -2220,7 +2239,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x12has_removed_agents\x18\x04 \x01(\bR\x10hasRemovedAgents\"9\n" +
 	"\vParamChange\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x16\n" +
-	"\x06params\x18\x02 \x01(\tR\x06params\"\x90\b\n" +
+	"\x06params\x18\x02 \x01(\tR\x06params\"\xbf\b\n" +
 	"\x05Model\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.outstep.v1.ModelKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12*\n" +
@@ -2235,7 +2254,8 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x06budget\x18\n" +
 	" \x03(\v2\x1d.outstep.v1.Model.BudgetEntryR\x06budget\x12!\n" +
 	"\fhedge_budget\x18\v \x01(\x01R\vhedgeBudget\x12+\n" +
-	"\x11prediction_budget\x18\f \x01(\x01R\x10predictionBudget\x12Y\n" +
+	"\x11prediction_budget\x18\f \x01(\x01R\x10predictionBudget\x12-\n" +
+	"\x13has_no_side_effects\x18@ \x01(\bR\x10hasNoSideEffects\x12Y\n" +
 	"\x14max_usage_per_second\x18\x10 \x03(\v2(.outstep.v1.Model.MaxUsagePerSecondEntryR\x11maxUsagePerSecond\x12S\n" +
 	"\x12max_usage_per_call\x18\x11 \x03(\v2&.outstep.v1.Model.MaxUsagePerCallEntryR\x0fmaxUsagePerCall\x12@\n" +
 	"\x0edispatch_order\x18\r \x01(\x0e2\x19.outstep.v1.DispatchOrderR\rdispatchOrder\x12*\n" +

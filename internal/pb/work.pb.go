@@ -863,8 +863,8 @@ type CoordinatorMessage struct {
 	// The worker reads uid, name, spec, model_changes and provenance.
 	Runs  []*Run  `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	Tasks []*Task `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	// Predictions whose input proved true, which continue as ordinary calls, and undecided results for which the
-	// coordinator has every step that could spawn one of the children.
+	// Predictions and guesses whose input proved true, which continue as ordinary calls, and undecided results for which
+	// the coordinator has every step that could spawn one of the children.
 	ConfirmedCallIds []uint64 `protobuf:"varint,3,rep,packed,name=confirmed_call_ids,json=confirmedCallIds,proto3" json:"confirmed_call_ids,omitempty"`
 	// Calls to abort and results to discard. Unknown ids are ignored.
 	CanceledCallIds []uint64 `protobuf:"varint,4,rep,packed,name=canceled_call_ids,json=canceledCallIds,proto3" json:"canceled_call_ids,omitempty"`
@@ -1048,6 +1048,8 @@ type Task struct {
 	PreviousError string `protobuf:"bytes,6,opt,name=previous_error,json=previousError,proto3" json:"previous_error,omitempty"`
 	// The worker holds the result until the call is confirmed or canceled.
 	Predicted bool `protobuf:"varint,7,opt,name=predicted,proto3" json:"predicted,omitempty"`
+	// The inbox may be incomplete. The worker holds the result until the call is confirmed, rechecked or canceled.
+	Guessed bool `protobuf:"varint,62,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	// The call repeats the request of a saved step, to test the service.
 	IsReplay bool   `protobuf:"varint,60,opt,name=is_replay,json=isReplay,proto3" json:"is_replay,omitempty"`
 	Input    *Input `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
@@ -1148,6 +1150,13 @@ func (x *Task) GetPreviousError() string {
 func (x *Task) GetPredicted() bool {
 	if x != nil {
 		return x.Predicted
+	}
+	return false
+}
+
+func (x *Task) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
 	}
 	return false
 }
@@ -1313,7 +1322,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	" \x01(\bR\visHeartbeat\x12\x1b\n" +
 	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
 	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
-	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\x8d\x04\n" +
+	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xa7\x04\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -1322,7 +1331,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\vkey_variant\x18\x05 \x01(\x04R\n" +
 	"keyVariant\x12%\n" +
 	"\x0eprevious_error\x18\x06 \x01(\tR\rpreviousError\x12\x1c\n" +
-	"\tpredicted\x18\a \x01(\bR\tpredicted\x12\x1b\n" +
+	"\tpredicted\x18\a \x01(\bR\tpredicted\x12\x18\n" +
+	"\aguessed\x18> \x01(\bR\aguessed\x12\x1b\n" +
 	"\tis_replay\x18< \x01(\bR\bisReplay\x12'\n" +
 	"\x05input\x18\b \x01(\v2\x11.outstep.v1.InputR\x05input\x12\x1e\n" +
 	"\n" +

@@ -62,7 +62,7 @@ func (task *task) fetchInbox(ctx context.Context, request *request) error {
 			Run: &pb.ShardRun{RunUid: uint64(task.Run)}, Generation: task.Generation, RecipientId: recipientID,
 			FirstStep: task.settings.GetSpec().GetFirstStep(),
 			Cursors:   []*pb.MailboxKey{pb.NewMailboxKey(task.Agent, *task.input.InboxCursor)},
-			LastStep:  int32(task.Step) - task.settings.GetSpec().GetLookahead(),
+			LastStep:  int32(task.Step - task.settings.GetSpec().ResolveMessageDelay()),
 		}, list)
 		request.Inbox, request.inboxBacklog = list.SplitInbox()
 		return err

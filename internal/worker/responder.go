@@ -23,7 +23,7 @@ func getAttemptKind(task *pb.Task) string {
 	switch {
 	case task.GetIsReplay():
 		return "replay"
-	case task.GetPredicted():
+	case task.GetPredicted(), task.GetGuessed():
 		return "prediction"
 	case task.GetKeyVariant() == task.GetCallId():
 		return "hedge"

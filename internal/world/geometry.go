@@ -1,5 +1,7 @@
 package world
 
+import "cmp"
+
 // Position satisfies 0 <= X, Y < MaxCoordinate.
 type Position struct{ X, Y int32 }
 
@@ -37,15 +39,29 @@ type Rules struct {
 	MaxSkew          Step // step s is called only while s - lowest clock <= MaxSkew
 	MaxNeighbors     int  // 0 selects every agent within Radius
 	Lookahead        Step // the steps that a remote effect takes, at most 64; 0 forbids remote effects
+	MessageDelay     Step // the steps that a message takes if that is less than Lookahead, or else 0
 	HasBirths        bool // responses may spawn and remove agents
 }
 
-// GetSkewLimit returns the most steps by which a step that is computed may exceed the lowest clock.
+// GetMessageDelay returns the steps that a message takes, or 0 if the run has no messages.
+func (rules Rules) GetMessageDelay() Step { return cmp.Or(rules.MessageDelay, rules.Lookahead) }
+
+// GetSkewLimit returns the most steps by which a step that is saved may exceed the lowest clock.
 func (rules Rules) GetSkewLimit() Step {
-	if rules.Lookahead > 0 {
-		return min(rules.MaxSkew, rules.Lookahead)
+	return min(rules.MaxSkew, cmp.Or(rules.GetMessageDelay(), rules.MaxSkew))
+}
+
+// AllowsGuesses reports whether only its inbox keeps a call from starting one step above the skew limit.
+func (rules Rules) AllowsGuesses() bool {
+	return 0 < rules.MessageDelay && rules.MessageDelay < rules.MaxSkew
+}
+
+// GetCallLimit is GetSkewLimit for a call that starts, which may be a guess.
+func (rules Rules) GetCallLimit() Step {
+	if rules.AllowsGuesses() {
+		return rules.MessageDelay + 1
 	}
-	return rules.MaxSkew
+	return rules.GetSkewLimit()
 }
 
 // Contains reports whether (x, y) lies inside the world.

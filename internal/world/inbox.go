@@ -8,12 +8,12 @@ import (
 
 // GetInboxCursor returns a key that separates the agent's delivered messages from its undelivered ones, once the
 // record is saved. The inbox of its next call, at step s, is the first MaxInboxCount messages from that key on that
-// were sent by step s - lookahead. A span must have the InboxBacklog of its source, as the first step of a scan does.
-func (record *Record) GetInboxCursor(firstStep, lookahead Step) MessageKey {
+// were sent by step s - delay. A span must have the InboxBacklog of its source, as the first step of a scan does.
+func (record *Record) GetInboxCursor(firstStep, delay Step) MessageKey {
 	if record.InboxBacklog.Step > 0 {
 		return record.InboxBacklog
 	}
-	return ComputeInboxCursor(record.Idle.FindDeliveryStep(record.GetLastStep()), firstStep, lookahead)
+	return ComputeInboxCursor(record.Idle.FindDeliveryStep(record.GetLastStep()), firstStep, delay)
 }
 
 // FindDeliveryStep returns the last step up to clock at which a due message was, or would have been, delivered.
@@ -26,9 +26,9 @@ func (period *IdlePeriod) FindDeliveryStep(clock Step) Step {
 }
 
 // ComputeInboxCursor is Record.GetInboxCursor for an agent without a backlog, in a run that begins at firstStep.
-func ComputeInboxCursor(deliveryStep, firstStep, lookahead Step) (cursor MessageKey) {
+func ComputeInboxCursor(deliveryStep, firstStep, delay Step) (cursor MessageKey) {
 	if deliveryStep > firstStep {
-		cursor.Step = max(deliveryStep-lookahead+1, 0)
+		cursor.Step = max(deliveryStep-delay+1, 0)
 	}
 	return cursor
 }

@@ -49,7 +49,7 @@ func (s *Simulation) drawBirthSettings(seed uint64) uint64 {
 		deathRate: drawElement(s, []float64{0.03, 0.15, 0.4}), minLivingCount: drawElement(s, []int{0, 4, 4, 8}),
 		unseenNameRate: drawElement(s, []float64{0, 0.2, 0.8}),
 	}
-	if s.hasRemoteEffects = s.drawBool(0.7); s.hasRemoteEffects {
+	if s.hasRemoteEffects = s.drawBool(0.7) || s.hasMessageDelay; s.hasRemoteEffects {
 		s.drawRemoteSettings()
 		s.hasFlood = false
 	}

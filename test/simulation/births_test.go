@@ -32,7 +32,7 @@ var plantedBirthBugs = []plantedBug{
 	},
 	{
 		"births: budget that waits for an undecided result", "schedule/dispatch/undecided.go",
-		"return call.state == callSucceeded && call.isUndecided", "return false", "no progress",
+		"(call.isUndecided || call.kind == kindGuess)", "call.kind == kindGuess", "no progress",
 	},
 	{
 		"births: dropped message to a child whose feed lags", "schedule/coordinator/births.go",

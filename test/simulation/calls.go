@@ -66,12 +66,15 @@ func (s *Simulation) observeRestoredCatalog() {
 }
 
 func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
-	s.logger.Debug("call", "worker", t.worker.id, "uid", t.Run, "agent", t.Agent, "step", t.Step, "outcome", outcome)
+	s.logger.Debug("call", "worker", t.worker.id, "uid", t.Run, "agent", t.Agent, "step", t.Step, "outcome", outcome,
+		"is_guess", t.Guessed)
 	s.counts["model call"]++
 	if t.IsReplay {
 		s.counts[replayEvent]++
 	} else if t.Predicted {
 		s.counts["prediction"]++
+	} else if t.Guessed {
+		s.counts[guessEvent]++
 	} else if t.isSpeculative() {
 		s.counts["hedge"]++
 	}
@@ -130,7 +133,7 @@ func (s *Simulation) checkRepetition(t *task) {
 		wasRecordLost := s.lossTimes[t.getKey().runStep] >= min(t.assignTime, earlier.assignTime)
 		switch {
 		case s.deployments.hasChanged(): // The earlier response may have had a refused version.
-		case wasRecordLost || t.hasLostLease() || earlier.hasLostLease():
+		case wasRecordLost || earlier.wasGuessOfLostMessage() || t.hasLostLease() || earlier.hasLostLease():
 		case slices.Contains(t.unknownWorkers, earlier.worker):
 			// No server had a record of that worker. journal/oracle-exemptions.md explains why this is permitted.
 			s.counts["repeated call of an unknown worker"]++
@@ -153,9 +156,15 @@ func (w *worker) observeControls(controls *pb.CoordinatorMessage) {
 		if t := w.tasks[id]; t.Predicted {
 			w.counts["confirmed prediction"]++
 			t.isRepeatable = false
+		} else if t.Guessed {
+			w.counts[confirmedGuessEvent]++
 		}
 	}
 	for _, id := range controls.GetCanceledCallIds() {
+		if t := w.tasks[id]; t != nil && t.Guessed {
+			t.isCanceled = true
+			w.counts[canceledGuessEvent]++
+		}
 		if t := w.tasks[id]; t == nil {
 			fail("misdirected cancel: worker %d never received call %d", w.id, id)
 		} else if t.precedesRollback() && (w.getPartialRollbackTime() > 0 || t.isBeyondRestoredRun() ||
@@ -174,6 +183,9 @@ func (w *worker) observeControls(controls *pb.CoordinatorMessage) {
 func (w *worker) observeRecheck(recheck *task) {
 	if call := w.tasks[recheck.handle.CallID]; call.getKey() == recheck.getKey() {
 		w.counts["passed recheck"]++
+		if call.Guessed {
+			w.counts[recheckedGuessEvent]++
+		}
 	} else {
 		w.counts["failed recheck"]++
 		call.isRepeatable = true

@@ -16,9 +16,9 @@ import (
 // It ignores an agent whose state at a step is unknown. If the scheduler was right to compute a
 // step, no such agent can affect it; otherwise the check of the completed run finds the difference.
 type derivation struct {
-	town      *town
-	rules     world.Rules
-	firstStep world.Step
+	town                    *town
+	rules                   world.Rules
+	firstStep, messageDelay world.Step
 	// records is indexed by agent, then by step. The first savedCounts[agent] are saved.
 	records      [][]*agentState
 	savedCounts  []int
@@ -40,7 +40,7 @@ const (
 )
 
 func (s *Simulation) deriveHistory(t *town, lastStep world.Step) *derivation {
-	d := &derivation{town: t, rules: t.spec.GetRules(), firstStep: s.firstStep}
+	d := &derivation{town: t, rules: t.spec.GetRules(), firstStep: s.firstStep, messageDelay: s.getMessageDelay()}
 	d.mailboxes = make([]*mailbox, len(t.ids))
 	d.paramChanges = s.history[0].catalog[t.uid].GetSpec().GetParamChanges()
 	for agent := range world.AgentIndex(len(t.ids)) {

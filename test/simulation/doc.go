@@ -21,6 +21,7 @@
 //	7,000,000,000  remote effects, to one of the kinds above   RemoteEffects       -remote-seed-count
 //	9,000,000,000  missing keys, to the corrupt stores         MissingKeys         -disk-seed-count
 //	10,000,000,000 births and removals, to most kinds          WithBirths          -birth-seed-count
+//	12,000,000,000 a short message_delay and guesses           WithGuesses         -guess-seed-count
 //
 // A seed with remote effects draws some of: rooms, follows, a lookahead, messages, overflowing inboxes, counters,
 // fast paths and resubmitted param_changes. Its runs may begin with the periods, messages and totals of a fork.

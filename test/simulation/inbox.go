@@ -47,7 +47,7 @@ func (t *task) fetchMessages() {
 	request := &pb.ReadMessagesRequest{
 		Run: &pb.ShardRun{RunUid: uint64(t.Run)}, Generation: t.Generation,
 		Cursors:  []*pb.MailboxKey{pb.NewMailboxKey(t.Agent, t.Remote.InboxCursor)},
-		LastStep: int32(t.Step) - t.Description.Spec.Lookahead,
+		LastStep: int32(t.Step - w.getMessageDelay()),
 	}
 	if w.hasBirths {
 		request.Cursors = append(request.Cursors,

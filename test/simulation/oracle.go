@@ -75,12 +75,20 @@ func (s *Simulation) checkTask(task *coordinator.Task) *world.Request {
 	t, step := s.getTown(task.Run), s.getOracleStep(task)
 	t.sentOpenTimes[task.Step] = max(t.sentOpenTimes[task.Step], s.openTimes[task.Generation])
 	s.checkSkew(t, task.Step)
+	if task.Guessed {
+		s.checkCertainty(t, task.Step, 1)
+	} else if !task.IsReplay {
+		s.checkCertainty(t, task.Step, 0)
+	}
 	derived := s.deriveHistory(t, task.Step-1)
 	if state := getState(derived.records[step.Agent], step.Step-1); state == nil || state.IsRemoved {
 		fail("call outside a life: step %d of agent %q of run %d was dispatched", step.Step, t.ids[step.Agent], t.uid)
 	}
 	if derived.classifyStep(step) == idleStep {
 		fail("call of an idle step: step %d of agent %d of run %d was dispatched", task.Step, task.Agent, t.uid)
+	}
+	if task.Guessed && derived.classifyStep(step) != ordinaryStep {
+		s.counts[wokenGuessEvent]++
 	}
 	if !task.Predicted {
 		derived.checkInputIsSaved(step)
@@ -113,6 +121,7 @@ func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, saved *a
 	derived.checkState(saved, "")
 	s.checkServiceVersion(t, &saved.Record)
 	s.checkSavedNames(t, saved)
+	s.checkCertainty(t, saved.Step, 0)
 	if saved.IsSpan() {
 		s.checkSkew(t, saved.Step)
 	} else {

@@ -193,6 +193,8 @@ func runSeedForBug(bugName string, index uint64) (Result, error) {
 		return Run(firstRemoteSeed+index, nil)
 	case "births":
 		return Run(firstBirthSeed+index, nil)
+	case "guesses":
+		return Run(firstGuessSeed+index, nil)
 	case "regions":
 		return Run(firstRegionSeed+index, nil)
 	default:

@@ -119,6 +119,7 @@ func (s *Simulation) setSpeculationBudgets(budget float64) bool {
 	c.sendRequest(func(id coordinator.RequestID) coordinator.Event {
 		return coordinator.UpdateRequested{Request: id, Run: world.RunUID(entry.Uid), Edit: func(edited *pb.Run) error {
 			edited.Spec.Model.HedgeBudget, edited.Spec.Model.PredictionBudget = budget, budget
+			edited.Spec.Model.HasNoSideEffects = s.hasMessageDelay && budget > 0
 			return nil
 		}}
 	}, func(coordinator.Reply) {})

@@ -91,7 +91,7 @@ func (d *derivation) listDueMessages(step world.AgentStep) []world.InboxMessage 
 	}
 	box := d.mailboxes[step.Agent]
 	countDue := func(step world.Step) int {
-		isLater := func(index int) bool { return box.messages[index].Step+d.rules.Lookahead > step }
+		isLater := func(index int) bool { return box.messages[index].Step+d.messageDelay > step }
 		return sort.Search(len(box.messages), isLater)
 	}
 	for next := world.Step(len(box.deliveredCounts)); next < step.Step; next++ {

@@ -41,6 +41,8 @@ type remoteSettings struct {
 	hasRemoteEffects, hasFlood bool
 	// firstStep is that of the initial states. It is positive if runs begin as forks do.
 	lookahead, firstStep world.Step
+	// messageDelay is 0, or below lookahead.
+	messageDelay world.Step
 	// No state before firstFollowStep follows an agent.
 	firstFollowStep, firstFloodStep world.Step
 
@@ -52,6 +54,9 @@ type remoteSettings struct {
 func (s *Simulation) drawRemoteSettings() {
 	drawRate := func() float64 { return drawElement(s, []float64{0, 0.03, 0.2, 0.6}) }
 	s.lookahead = drawElement(s, []world.Step{0, 1, 2, 2, 3, 3, 4, 4, 8, world.MaxSkew})
+	if s.hasMessageDelay {
+		s.drawMessageDelay()
+	}
 	if s.drawBool(0.3) {
 		s.firstStep = drawElement(s, forkSteps)
 	}
@@ -68,6 +73,9 @@ func (s *Simulation) drawRemoteSettings() {
 func (s *Simulation) drawRemoteSpec(t *town) {
 	if s.lookahead > 0 {
 		t.spec.Lookahead, t.spec.CounterNames = int32(s.lookahead), counterNames
+	}
+	if s.messageDelay > 0 {
+		t.spec.MessageDelay, t.spec.Model.HasNoSideEffects = int32(s.messageDelay), s.drawBool(0.85)
 	}
 	if s.drawBool(0.5) { // Otherwise max_skew is mostly the tighter limit.
 		t.spec.MaxSkew = max(t.spec.MaxSkew, min(t.spec.Lookahead+1, world.MaxSkew))

@@ -28,6 +28,9 @@ func (t *task) checkRequest() {
 	isEqualMessage := func(a, b world.InboxMessage) bool {
 		return a.From == b.From && a.Step == b.Step && bytes.Equal(a.Body, b.Body)
 	}
+	if expected != nil && t.Guessed { // The coordinator may lack a message that is saved.
+		expected.Inbox = actual.Inbox
+	}
 	switch {
 	case expected == nil:
 		return
@@ -62,7 +65,7 @@ func (s *Simulation) countRemoteEvents(d *derivation, saved *agentState) {
 	if len(due) > 0 && due[0].Step <= d.firstStep {
 		s.counts[carriedMessageEvent]++
 	}
-	if len(due) > 0 && previous.IsSpan() && due[0].Step+d.rules.Lookahead < saved.Step {
+	if len(due) > 0 && previous.IsSpan() && due[0].Step+d.messageDelay < saved.Step {
 		s.counts[lateDeliveryEvent]++
 	}
 	s.counts[followedEvent] += len(d.findNeighbors(saved.Agent, previous.Step)) -

@@ -60,7 +60,7 @@ func (s *Simulation) drawIdlePeriod(record *world.Record, rules world.Rules) *id
 	}
 	if record.Agent == floodRecipient && s.isFloodStep(record.Step) && s.drawBool(0.5) {
 		// No further message of the flood becomes due after this period, so only the backlog can end the next.
-		length = int(s.firstFloodStep + floodStepCount + s.lookahead - record.Step)
+		length = int(s.firstFloodStep + floodStepCount + s.getMessageDelay() - record.Step)
 	}
 	period := &idlePeriod{
 		sourceStep: record.Step, lastStep: record.Step + world.Step(length), wake: s.drawWake(record.AgentStep),

@@ -62,6 +62,8 @@ type Simulation struct {
 	hasDiskFaults, hasCorruption bool
 	// hasMissingKeys holds from firstMissingKeySeed.
 	hasMissingKeys bool
+	// hasMessageDelay holds from firstGuessSeed.
+	hasMessageDelay bool
 	// counts has the number of times that each kind of fault and recovery occurred.
 	counts map[string]int
 
@@ -144,6 +146,9 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		}
 		options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}
 		s.logger = slog.New(slog.NewTextHandler(log, options))
+	}
+	if s.hasMessageDelay = seed >= firstGuessSeed; s.hasMessageDelay {
+		seed = getGuessBaseSeed(seed)
 	}
 	if seed >= firstBirthSeed {
 		seed = s.drawBirthSettings(seed)

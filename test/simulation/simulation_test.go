@@ -47,7 +47,7 @@ func lowerDefaultSeedCounts() {
 	quickCounts := map[string]string{
 		"seed-count": "5", "idle-seed-count": "5", "membership-seed-count": "2", "region-seed-count": "2",
 		"disk-seed-count": "2", "last-step-seed-count": "1", "repeated-seed-count": "1", "scenario-seed-count": "1",
-		"volume-seed-count": "4", "birth-seed-count": "2",
+		"volume-seed-count": "4", "birth-seed-count": "2", "guess-seed-count": "3",
 		"path-seed-count": "2", "remote-seed-count": "2", "report-seed-count": "2", "relay-seed-count": "1",
 	}
 	flag.Visit(func(given *flag.Flag) { delete(quickCounts, given.Name) })

@@ -41,7 +41,7 @@ type task struct {
 	responder       *pb.Responder
 	namedChildren   []world.NamedChild
 	// isRunning holds from BeginCall to FinishCall, and isSent once the model has the request.
-	isRunning, isSent, isReleased bool
+	isRunning, isSent, isReleased, isCanceled bool
 	// isRepeatable holds if the call gives no reason not to call its step again.
 	isRepeatable bool
 	// unknownWorkers is callLog.unknownWorkers at assignTime.
@@ -59,7 +59,7 @@ func newTask(receiver *session, assigned coordinator.Task, expectedRequest *worl
 	t.isRepeatable, t.unknownWorkers, t.oracleStep = t.isSpeculative(), w.unknownWorkers, w.getOracleStep(&assigned)
 	t.handle = &calltable.Task{
 		CallID: uint64(t.Call), Run: t.Run, AgentStep: t.AgentStep, Shard: t.Agent.GetShard(w.shardCount),
-		Generation: t.Generation, Predicted: t.Predicted, Recheck: t.Recheck,
+		Generation: t.Generation, Predicted: t.Predicted, Guessed: t.Guessed, Recheck: t.Recheck,
 		PublicStep: t.State.Public.Step, PrivateStep: t.Private.Step,
 		QueuedBytes: taskBytes, RequestBytes: taskBytes, Payload: t, Description: t.Description,
 	}
@@ -83,7 +83,7 @@ func newTask(receiver *session, assigned coordinator.Task, expectedRequest *worl
 }
 
 func (t *task) isSpeculative() bool {
-	return t.KeyVariant == uint64(t.Call)
+	return t.KeyVariant == uint64(t.Call) && !t.Guessed
 }
 
 func (t *task) copyState(destination *world.Agent, id string, agent world.AgentIndex, state world.State) {

@@ -14,7 +14,7 @@ type dependencyTimes struct {
 	rules       world.Rules
 	attributes  []world.Attributes
 	hasCounters bool
-	// delayed holds the last steps, at most rules.Lookahead - 1, whose messages and counters are in no input yet.
+	// delayed holds the last steps, at most rules.Lookahead - 1, whose counters are in no input yet.
 	delayed []finishedStep
 	// inboxTimes holds, by agent, the latest finish time of a call that sent it a message that has become due.
 	inboxTimes map[world.AgentIndex]time.Duration
@@ -55,9 +55,17 @@ func (times *dependencyTimes) computeStartTimes(
 	return startTimes
 }
 
-// delayEffects adds the latest step, and applies the one whose effects reach the next step's inputs.
+// delayEffects adds the latest step, and applies those whose effects reach the next step's inputs.
 func (times *dependencyTimes) delayEffects(latest finishedStep) {
 	times.delayed = append(times.delayed, latest)
+	if index := len(times.delayed) - int(times.rules.GetMessageDelay()); index >= 0 {
+		due := times.delayed[index]
+		for _, effects := range due.effects {
+			for recipient := range effects.Send.All() {
+				times.inboxTimes[recipient] = max(times.inboxTimes[recipient], due.finishTimes[effects.Agent])
+			}
+		}
+	}
 	if len(times.delayed) < int(times.rules.Lookahead) {
 		return
 	}
@@ -66,9 +74,6 @@ func (times *dependencyTimes) delayEffects(latest finishedStep) {
 	for _, effects := range due.effects {
 		_, _, counters := effects.Attributes.Split()
 		times.hasCounters = times.hasCounters || len(counters) > 0
-		for recipient := range effects.Send.All() {
-			times.inboxTimes[recipient] = max(times.inboxTimes[recipient], due.finishTimes[effects.Agent])
-		}
 	}
 	if times.hasCounters {
 		times.totalsTime = slices.Max(due.finishTimes)

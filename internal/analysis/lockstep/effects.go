@@ -25,9 +25,9 @@ type Message struct {
 // Its queries describe the input of the step whose records are being added. They may run concurrently with each other
 // and with AddRecord, but not with EndStep.
 type Effects struct {
-	lookahead, firstStep, step world.Step
-	ids                        world.AgentIDs
-	bodies                     *BodyStore
+	lookahead, messageDelay, firstStep, step world.Step
+	ids                                      world.AgentIDs
+	bodies                                   *BodyStore
 	// attributes is immutable and indexed by agent. It is nil until some agent has any.
 	attributes []world.Attributes
 	// mailboxes holds each recipient's undelivered messages in inbox order. No entry is empty.
@@ -63,7 +63,8 @@ func NewEffects(config *Config, agents []world.Agent) *Effects {
 // newEmptyEffects returns effects that expect the records of config.FirstStep.
 func newEmptyEffects(config *Config, ids world.AgentIDs) *Effects {
 	return &Effects{
-		lookahead: config.Rules.Lookahead, firstStep: config.FirstStep, step: config.FirstStep, ids: ids,
+		lookahead: config.Rules.Lookahead, messageDelay: config.Rules.GetMessageDelay(),
+		firstStep: config.FirstStep, step: config.FirstStep, ids: ids,
 		mailboxes: map[world.AgentIndex][]Message{}, totals: slices.Clip(config.EarlierTotals),
 		sent: slices.Clip(config.CarriedMessages), bodies: config.Bodies, inputs: newInputQueues(config.Inputs),
 	}
@@ -163,7 +164,7 @@ func (effects *Effects) GetTotals() world.Counters {
 }
 
 func (effects *Effects) isDue(message *Message) bool {
-	return message.Key.Step+effects.lookahead <= effects.step
+	return message.Key.Step+effects.messageDelay <= effects.step
 }
 
 // HasDueMessage reports whether a call of the agent would have a message in its inbox, or an input.
@@ -176,7 +177,7 @@ func (effects *Effects) HasDueMessage(agent world.AgentIndex) bool {
 // GetInbox returns the messages that a call of the agent receives. backlog is the first due one that does not fit,
 // or the zero value.
 func (effects *Effects) GetInbox(agent world.AgentIndex) (inbox []Message, backlog world.MessageKey) {
-	return splitInbox(effects.mailboxes[agent], effects.step-effects.lookahead)
+	return splitInbox(effects.mailboxes[agent], effects.step-effects.messageDelay)
 }
 
 // splitInbox is GetInbox for a call that receives the messages of mailbox up to lastStep.

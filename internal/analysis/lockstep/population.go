@@ -156,7 +156,7 @@ func (population *Population) postMessages() {
 
 // getInbox is Effects.GetInbox for a call of the next step.
 func (population *Population) getInbox(id string) (inbox []Message, backlog world.MessageKey) {
-	return splitInbox(population.mailboxes[id], population.current.step+1-population.config.Rules.Lookahead)
+	return splitInbox(population.mailboxes[id], population.current.step+1-population.config.Rules.GetMessageDelay())
 }
 
 func (population *Population) isIdle(rank world.AgentIndex) bool {

@@ -41,6 +41,8 @@ func CheckPilotSpec(pilot, planned *pb.RunSpec) error {
 		key = "max_agents"
 	case planned.Lookahead != pilot.Lookahead:
 		key = "lookahead"
+	case planned.MessageDelay != pilot.MessageDelay:
+		key = "message_delay"
 	case plannedModel.GetKind() != pilotModel.GetKind():
 		key = "model.kind"
 	case plannedModel.GetVersion() != pilotModel.GetVersion():

@@ -272,6 +272,10 @@ func (board dispatchedBoard) AddChild(first world.AgentStep, id string, state wo
 
 func (board dispatchedBoard) RemoveAgent(agent world.AgentIndex) { board.run.RemoveAgent(agent) }
 
+func (board dispatchedBoard) WakeAt(agent world.AgentIndex, step world.Step) {
+	board.run.WakeAt(agent, step)
+}
+
 // eventHeap passes no event through the interface values of container/heap, which would allocate.
 type eventHeap []event
 

@@ -33,7 +33,7 @@ type simulatedWorker struct {
 
 func (simulation *simulation) assignCall(start *dispatch.Start) {
 	call := &simulatedCall{
-		Assignment: start.Assignment, AgentStep: start.AgentStep, unconfirmed: start.Predicted,
+		Assignment: start.Assignment, AgentStep: start.AgentStep, unconfirmed: start.Predicted || start.Guessed,
 		endpointIndex: int(start.URLIndex),
 		worker:        &simulation.workers[start.Worker], arrivalTime: simulation.now + simulation.CallOverhead,
 	}

@@ -77,6 +77,9 @@ func (trace *Trace) BuildVariant(lookahead world.Step) *Trace {
 		generator := *trace.generator
 		generator.spec = proto.CloneOf(generator.spec)
 		generator.spec.Lookahead = int32(lookahead)
+		if generator.spec.MessageDelay >= int32(lookahead) {
+			generator.spec.MessageDelay = 0
+		}
 		generator.town = town.New(generator.spec.GetRules(), generator.town.GetSettings())
 		return generator.GenerateTrace()
 	}

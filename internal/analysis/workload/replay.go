@@ -38,7 +38,7 @@ func (trace *Trace) ReplayCall(board Board, call world.AgentStep) {
 	board.SetAttributes(call.Agent, effects.Attributes)
 	board.SetIdlePeriod(call.Agent, trace.BuildIdlePeriod(call))
 	for recipient := range effects.Send.All() {
-		board.WakeAt(recipient, call.Step+trace.Rules.Lookahead)
+		board.WakeAt(recipient, call.Step+trace.Rules.GetMessageDelay())
 	}
 	frame.replayRemoval(board, call.Agent)
 }

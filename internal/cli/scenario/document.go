@@ -28,6 +28,7 @@ type document struct {
 	MaxSkew         int32             `json:"max_skew"`
 	MinStepDuration time.Duration     `json:"min_step_duration"`
 	Lookahead       int32             `json:"lookahead"`
+	MessageDelay    int32             `json:"message_delay"`
 	CounterNames    []string          `json:"counter_names"`
 	MaxNeighbors    int32             `json:"max_neighbors"`
 	MaxAgents       int32             `json:"max_agents"`
@@ -103,7 +104,7 @@ var (
 		{"", "seed"}, {"", "steps"}, {"", "world.width"}, {"", "world.height"}, {"", "radius"}, {"", "max_speed"},
 		{"", "model.kind"}, {"from", "from.run"}, {"from", "from.step"}, {"agents.generate", "agents.generate.count"},
 		{"agents.columns", "agents.file"}, {"agents.positions", "agents.file"}, {"agents.delimiter", "agents.file"},
-		{"model.hedging", "model.hedging.budget"}, {"model.prediction", "model.prediction.budget"},
+		{"model.hedging", "model.hedging.budget"},
 	}
 	exclusiveKeys = [][2]string{
 		{"agents.file", "agents.generate"}, {"agents.file", agentListKey}, {agentListKey, "agents.generate"},
@@ -149,6 +150,15 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		if err := settings.CheckRange("lookahead", spec.Lookahead, 1, world.MaxSkew); err != nil {
 			return nil, err
 		}
+	}
+	if keys.hasKey("message_delay") {
+		if spec.Lookahead == 0 {
+			return nil, settings.NewKeyError("message_delay", "needs lookahead")
+		}
+		if err := settings.CheckRange("message_delay", document.MessageDelay, 1, spec.Lookahead); err != nil {
+			return nil, err
+		}
+		spec.MessageDelay = document.MessageDelay % spec.Lookahead // The default is stored as 0.
 	}
 	if keys.hasKey("max_agents") {
 		if err := settings.CheckRange("max_agents", spec.MaxAgents, 1, world.MaxAgentCount); err != nil {
@@ -247,7 +257,7 @@ func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 		CallsPerEndpoint: section.CallsPerEndpoint, MaxSkippedSteps: section.MaxSkippedSteps,
 		MaxUsagePerSecond: section.MaxUsagePerSecond, MaxUsagePerCall: section.MaxUsagePerCall,
 		Budget: section.Budget, HedgeBudget: section.Hedging.Budget,
-		PredictionBudget: section.Prediction.Budget,
+		PredictionBudget: section.Prediction.Budget, HasNoSideEffects: section.Prediction.NoSideEffects,
 	}
 	if section.URL != "" {
 		model.Urls = []string{section.URL}

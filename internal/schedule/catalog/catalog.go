@@ -135,6 +135,6 @@ func ExtendRun(entry *pb.Run, lastStep int32) {
 // CloseSteps records, in a copy of an entry, the requests that may have been sent at a lowest clock up to lowestClock.
 func CloseSteps(entry *pb.Run, lowestClock int32) {
 	spec := entry.GetSpec()
-	bound := min(lowestClock+int32(spec.GetRules().GetSkewLimit()), cmp.Or(entry.GetPauseStep(), spec.GetSteps()))
+	bound := min(lowestClock+int32(spec.GetRules().GetCallLimit()), cmp.Or(entry.GetPauseStep(), spec.GetSteps()))
 	entry.ClosedStep = max(entry.GetClosedStep(), bound)
 }

@@ -285,7 +285,7 @@ func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (mi
 		load.values.reserveAgents(count)
 		run.schedule.ReserveAgents(count)
 	}
-	defer load.values.updateBoard(load.board)
+	defer load.values.updateBoard(load.board, run.schedule.WakeAt)
 	return load.feeds[shard].acceptSteps(load.values, event.Steps, event.Progress, run.preloadSteps, apply)
 }
 

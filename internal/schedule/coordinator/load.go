@@ -215,6 +215,7 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 	core.startRegionInterval(run)
 	load.values.moveToBudgets(&core.valueBudgets)
 	run.schedule.FinishLoad(mirror.prepared)
+	run.schedule.SetInboxCheck(load.values.remote.holdsInbox)
 	run.closeInheritedSteps()
 	run.inheritSteps(mirror)
 	core.lowerModelChanges(run)

@@ -11,8 +11,8 @@ import (
 // The shards can supply any inbox, so the coordinator's copies of messages are only a cache. A task has its inbox
 // if the cache has all of it, and otherwise the cursor from which the worker reads it.
 //
-// A call for step s starts only once every saved clock is at least s - lookahead. The feeds have then delivered every
-// message that is due, and no later message precedes one of them.
+// Unless it is a guess, a call for step s starts only once every saved clock is at least s - message_delay. The feeds
+// have then delivered every message that is due, and no later message precedes one of them.
 
 const (
 	// maxHeldMessageCount applies to one recipient. It is below world.MaxInboxCount, so no held inbox has a backlog.
@@ -66,9 +66,11 @@ func (box *mailbox) addMessage(message world.Message, overdueStep world.Step, bu
 	}
 }
 
+func (box *mailbox) isInboxOmitted() bool { return box.cursor.Step < box.firstHeldStep }
+
 // fillInbox sets the inbox of a call that receives the messages up to lastStep.
 func (box *mailbox) fillInbox(input *world.RemoteInput, lastStep world.Step) {
-	input.IsInboxOmitted, input.InboxCursor = box.cursor.Step < box.firstHeldStep, box.cursor
+	input.IsInboxOmitted, input.InboxCursor = box.isInboxOmitted(), box.cursor
 	if !input.IsInboxOmitted {
 		input.Inbox = box.messages[:box.countMessagesBelow(lastStep+1)]
 	}

@@ -111,7 +111,7 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 	if mirror.board.NeedsReload() && mirror.config.Generation == 0 {
 		return errFollowedStateDiscarded
 	}
-	mirror.values.updateBoard(mirror.board)
+	mirror.values.updateBoard(mirror.board, mirror.board.WakeAt)
 	mirror.board.TrimHistories()
 	mirror.values.releaseReplaced(mirror.board.GetLowestSavedClock())
 	if err := mirror.values.checkPathCoverage(mirror.board.GetLowestSavedClock()); err != nil {

@@ -21,7 +21,7 @@ func (run *activeRun) closeInheritedSteps() {
 	if run.hasNoEarlierCalls {
 		return
 	}
-	bound := min(run.schedule.GetLastStep(), board.GetLowestSavedClock()+spec.GetRules().GetSkewLimit())
+	bound := min(run.schedule.GetLastStep(), board.GetLowestSavedClock()+spec.GetRules().GetCallLimit())
 	if spec.GetModel().GetPredictionBudget() == 0 {
 		bound = min(bound, board.GetHighestClock()+1) // An ordinary call reads only saved states.
 	}

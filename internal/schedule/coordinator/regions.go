@@ -97,7 +97,8 @@ func (core *Core) updateRegions() {
 			continue
 		}
 		// Hedging and prediction search the index, and serve runs that wait for the model.
-		if model := run.description.GetSpec().GetModel(); model.GetHedgeBudget()+model.GetPredictionBudget() > 0 {
+		if model := run.description.GetSpec().GetModel(); model.GetHedgeBudget()+model.GetPredictionBudget() > 0 ||
+			run.schedule.UsesGuesses() {
 			core.revokeRegions(run, "the run speculates")
 		} else if run.schedule.IsBudgetPauseDue() { // A scoreboard with regions is never settled.
 			core.revokeRegions(run, "a budget blocks the run")

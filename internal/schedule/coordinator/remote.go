@@ -11,7 +11,7 @@ import (
 
 // remoteTable derives each world.RemoteInput from the saved steps.
 type remoteTable struct {
-	runFirstStep, lookahead world.Step
+	runFirstStep, lookahead, messageDelay world.Step
 	// agents is nil while the run has neither lookahead nor attributes.
 	agents []remoteAgent
 	// totals is nil without lookahead.
@@ -40,7 +40,10 @@ func getFirstLoadedStep(spec *pb.RunSpec, minStep world.Step) world.Step {
 }
 
 func newRemoteTable(spec *pb.RunSpec, firstStep world.Step) remoteTable {
-	table := remoteTable{runFirstStep: world.Step(spec.GetFirstStep()), lookahead: world.Step(spec.GetLookahead())}
+	table := remoteTable{
+		runFirstStep: world.Step(spec.GetFirstStep()), lookahead: world.Step(spec.GetLookahead()),
+		messageDelay: spec.ResolveMessageDelay(),
+	}
 	if table.lookahead > 0 {
 		table.agents, table.totals = make([]remoteAgent, spec.GetAgentCount()), newTotalsTable(spec, firstStep)
 	}
@@ -73,7 +76,7 @@ func (table *valueTable) addRemoteEffects(saved *SavedStep) *world.Attributes {
 
 func (table *remoteTable) advanceCursor(saved *SavedStep, budget *byteBudget) {
 	box, step := &table.agents[saved.Agent].mailbox, saved.Idle.FindDeliveryStep(saved.getLastStep())
-	box.cursor = world.ComputeInboxCursor(step, table.runFirstStep, table.lookahead)
+	box.cursor = world.ComputeInboxCursor(step, table.runFirstStep, table.messageDelay)
 	box.dropMessagesBelow(box.cursor.Step, budget)
 	if saved.InboxBacklog.Step > 0 {
 		box.cursor = saved.InboxBacklog
@@ -117,8 +120,8 @@ func (table *remoteTable) addMessages(saved *SavedStep, recipients []agentValues
 func (table *remoteTable) addMessage(
 	recipient world.AgentIndex, clock world.Step, message world.Message, budget *byteBudget,
 ) {
-	table.agents[recipient].addMessage(message, clock-table.lookahead, budget)
-	table.addDueStep(recipient, message.Step+table.lookahead)
+	table.agents[recipient].addMessage(message, clock-table.messageDelay, budget)
+	table.addDueStep(recipient, message.Step+table.messageDelay)
 }
 
 // addCarriedKeys takes pb.FollowResponse.CarriedKeys. The messages themselves stay on the shards.
@@ -126,7 +129,7 @@ func (table *remoteTable) addCarriedKeys(keys []*pb.MailboxKey) {
 	for _, key := range keys {
 		box := &table.agents[key.GetRecipient()].mailbox
 		box.firstHeldStep = max(box.firstHeldStep, world.Step(key.GetStep())+1)
-		dueStep := max(world.Step(key.GetStep())+table.lookahead, table.runFirstStep+1)
+		dueStep := max(world.Step(key.GetStep())+table.messageDelay, table.runFirstStep+1)
 		table.addDueStep(world.AgentIndex(key.GetRecipient()), dueStep)
 	}
 }
@@ -141,8 +144,9 @@ func (table *remoteTable) addDueStep(agent world.AgentIndex, step world.Step) {
 	table.dueSteps = append(table.dueSteps, world.AgentStep{Agent: agent, Step: step})
 }
 
-// updateBoard must follow the steps of each feed message, before board releases or derives a step.
-func (table *valueTable) updateBoard(board *scoreboard.Scoreboard) {
+// updateBoard must follow the steps of each feed message, before board releases or derives a step. wakeAt is
+// that of board, or of the dispatcher's run that owns it.
+func (table *valueTable) updateBoard(board *scoreboard.Scoreboard, wakeAt func(world.AgentIndex, world.Step)) {
 	remote := &table.remote
 	if remote.lookahead == 0 {
 		return
@@ -152,10 +156,15 @@ func (table *valueTable) updateBoard(board *scoreboard.Scoreboard) {
 		table.deliverEnvelopes(board)
 	}
 	for _, due := range remote.dueSteps {
-		board.WakeAt(due.Agent, due.Step)
+		wakeAt(due.Agent, due.Step)
 	}
 	remote.dueSteps = remote.dueSteps[:0]
 	remote.totals.completeSteps(board.GetLowestSavedClock())
+}
+
+// holdsInbox reports whether the agent's next task would have its inbox.
+func (table *remoteTable) holdsInbox(agent world.AgentIndex) bool {
+	return !table.agents[agent].isInboxOmitted()
 }
 
 // buildInput returns nil if the run has no remote input. Otherwise it takes the result from the start of slab,
@@ -174,7 +183,7 @@ func (table *remoteTable) buildInput(
 	if table.lookahead > 0 {
 		input.HasLookahead, input.TotalsStep = true, max(step.Step-table.lookahead, 0)
 		input.Totals = table.totals.getTotals(input.TotalsStep)
-		agent.fillInbox(input, step.Step-table.lookahead)
+		agent.fillInbox(input, step.Step-table.messageDelay)
 	}
 	return input
 }

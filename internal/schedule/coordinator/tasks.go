@@ -35,6 +35,9 @@ func (core *Core) buildTasks(starts []dispatch.Start) {
 			task := &core.output.Tasks[index]
 			core.buildTask(task, run, start)
 			task.Remote = run.load.values.remote.buildInput(start.AgentStep, &remoteInputs, end-index)
+			if start.Guessed { // A later message may be inserted among these.
+				task.Remote.Inbox = slices.Clone(task.Remote.Inbox)
+			}
 		}
 	})
 	for index := range starts {

@@ -51,6 +51,7 @@ type callKind uint8
 const (
 	kindOrdinary   callKind = iota
 	kindAnnounced           // needs a recheck
+	kindGuess               // needs its step to become certain
 	kindHedge               // needs to succeed
 	kindPrediction          // needs its input to prove true
 	kindReplay              // is never saved, and its state is callCanceled from the start
@@ -114,6 +115,9 @@ func (run *Run) startCall(
 ) (*call, *Start) {
 	dispatcher, worker := run.dispatcher, target.Worker.Session.(*worker)
 	dispatcher.lastCallID++
+	if kind == kindOrdinary && !run.agents[step.Agent].IsReleased {
+		kind = kindGuess
+	}
 	started := &call{
 		id: dispatcher.lastCallID, run: run, AgentStep: step, startTime: now, kind: kind,
 		worker: worker, endpoint: target.Endpoint,
@@ -151,6 +155,10 @@ func (run *Run) startCall(
 		run.retries.firstAttemptTime = now
 	}
 	start.KeyVariant += run.inheritedVariants[step]
+	if kind == kindGuess {
+		start.Guessed, start.KeyVariant = true, uint64(started.id)
+		run.statistics.PredictionCount++
+	}
 	dispatcher.pending.Starts = append(dispatcher.pending.Starts, start)
 	return started, &dispatcher.pending.Starts[len(dispatcher.pending.Starts)-1]
 }
@@ -293,6 +301,9 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	case isAttached && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED:
 		dispatcher.setCallState(call, callSucceeded)
 		run.speculation.resolveCall(call)
+	case isAttached && (call.kind == kindGuess || call.kind == kindAnnounced && run.isUncertain(call.Step)):
+		dispatcher.setCallState(call, callEnded)
+		run.deferFailure(now, call, report, cause)
 	case isAttached && !call.kind.isSpeculative():
 		dispatcher.setCallState(call, callEnded)
 		run.retryStep(now, call, report, cause)
@@ -329,7 +340,7 @@ func (run *Run) settleCalls(agent world.AgentIndex) {
 	clock := run.board.GetClock(agent)
 	for call := range run.listCalls(agent) {
 		isLikelier := winner == nil || call.state != callRunning && winner.result.Usage == nil
-		if call.Step == clock && call.kind != kindPrediction && isLikelier {
+		if call.Step == clock && call.kind != kindPrediction && call.kind != kindGuess && isLikelier {
 			winner = call
 		}
 	}

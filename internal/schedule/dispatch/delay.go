@@ -42,6 +42,11 @@ func (run *Run) endDelay(retry *retryState, delayNumber int) {
 func (run *Run) placeRetry(
 	now time.Duration, agent world.AgentIndex, target routing.Placement, isPrefetch bool,
 ) (_ routing.Placement, ok bool) {
+	if !run.agents[agent].IsReleased && !run.mayGuess(agent) {
+		run.dispatcher.cluster.OfferWorker(target.Worker)
+		run.ready.Remove(&run.agents[agent].Agent)
+		return target, false
+	}
 	retry := run.agents[agent].retry
 	if retry == nil || retry.skipError != "" {
 		return target, true

@@ -71,8 +71,8 @@ type Start struct {
 	// SkipError is that of pb.Task.
 	SkipError string
 	// Recheck marks a Start that starts no call and takes no slot: it sends the true input to an announced call.
-	Recheck   bool
-	Predicted bool
+	Recheck            bool
+	Predicted, Guessed bool
 	// With IsReplay, the caller sends KeptInput. Otherwise it writes the step's input there, unless that is nil.
 	IsReplay  bool
 	KeptInput *pb.KeptInput

@@ -27,6 +27,7 @@ func (run *Run) SetLastStep(step world.Step) {
 	run.activate()
 	run.board.SetLastStep(step)
 	run.reuse.forgetStepsAbove(step)
+	run.forgetGuessesAbove(step)
 	for agent := range world.AgentIndex(len(run.agents)) {
 		if run.agents[agent].IsReleased && run.getNextStep(agent) > step {
 			run.ready.Remove(&run.agents[agent].Agent)

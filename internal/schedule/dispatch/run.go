@@ -82,6 +82,7 @@ type Run struct {
 	reuse       reuseQueue
 	idleSaves   idleSaves
 	undecided   undecidedResults
+	guesses     guessTable
 
 	// These serve the run's status and metrics.
 	statistics      RunStatistics

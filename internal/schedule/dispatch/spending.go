@@ -81,6 +81,9 @@ func (run *Run) DescribeUnusableLimit() string { return run.limiter.DescribeUnus
 // recordAbandonedResult records the cost of a response for which the dispatcher no longer waits.
 func (run *Run) recordAbandonedResult(call *call) {
 	mayBeSaved := !call.kind.isSpeculative() && (run.board == nil || call.Step > run.board.GetClock(call.Agent))
+	if call.kind == kindGuess && call.state != callDisconnected {
+		mayBeSaved = false
+	}
 	run.ledger.AddAbandonedUsage(call.AgentStep, call.result, mayBeSaved)
 }
 

@@ -11,7 +11,8 @@ import (
 
 // agentState describes an agent's next step.
 //
-// Invariant: IsQueued == IsReleased && the step is in no backoff && no call holds its lease.
+// Invariant: IsQueued == IsReleased && the step is in no backoff && no call holds its lease. The exception
+// is a step that is queued for a guess.
 //
 // The struct fills exactly one CPU cache line.
 type agentState struct {
@@ -61,18 +62,31 @@ func (run *Run) drainScoreboard() {
 // collectReadySteps follows drainScoreboard.
 func (run *Run) collectReadySteps() {
 	defer run.uid.TagPanic()
+	run.releaseCertainSteps()
 	for index, agent := range run.readyBuffer {
 		run.preloadAgents(run.readyBuffer, index)
-		isRepeated := run.agents[agent].IsReleased || run.isWithheld(agent)
-		if !isRepeated && (run.reuse.lastStep == 0 || !run.withholdStep(agent)) {
-			run.releaseStep(agent)
+		if run.guesses.isUsed && run.isUncertain(run.getNextStep(agent)) {
+			run.guesses.agents, run.guesses.step = append(run.guesses.agents, agent), run.getNextStep(agent)
+		} else {
+			run.acceptReadyStep(agent)
 		}
+	}
+	run.queueGuesses()
+}
+
+func (run *Run) acceptReadyStep(agent world.AgentIndex) {
+	isRepeated := run.agents[agent].IsReleased || run.isWithheld(agent)
+	if !isRepeated && (run.reuse.lastStep == 0 || !run.withholdStep(agent)) {
+		run.releaseStep(agent)
 	}
 }
 
 func (run *Run) releaseStep(agent world.AgentIndex) {
 	run.agents[agent].IsReleased = true
 	for call := range run.listCalls(agent) {
+		if call.kind == kindGuess {
+			run.confirmGuess(call)
+		}
 		run.speculation.resolveCall(call)
 		run.enqueueRecheck(call)
 	}

@@ -73,4 +73,6 @@ func (run *Run) confirmDecidedResults() {
 
 // awaitsOtherCalls reports whether the call has a result that may not be saved until further calls have started. Its
 // cost is known, so it is not in flight, and neither a pause nor its worker's drain waits for it.
-func (call *call) awaitsOtherCalls() bool { return call.state == callSucceeded && call.isUndecided }
+func (call *call) awaitsOtherCalls() bool {
+	return call.state == callSucceeded && (call.isUndecided || call.kind == kindGuess)
+}

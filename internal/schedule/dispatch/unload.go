@@ -30,6 +30,7 @@ func (run *Run) Unload(spec *pb.RunSpec) {
 	run.board, run.agents, run.started, run.savedStepCount = nil, nil, false, 0
 	run.agentCount, run.retries, run.undecided = spec.GetAgentCount(), newRetryTable(), undecidedResults{}
 	run.bypass, run.reuse, run.idleSaves, run.failures = windowBypass{}, reuseQueue{}, idleSaves{}, failureLog{}
+	run.guesses = guessTable{}
 	run.createQueues()
 	run.ready.SetDispatchOrder(run.model.GetDispatchOrder())
 	run.ready.SetRunningCount(run.callCounts.running)

@@ -51,7 +51,7 @@ func (board *Scoreboard) IsSettled() bool {
 
 func (board *Scoreboard) hasDueChecks() bool {
 	clock, _ := board.unchecked.peekLowest()
-	return (clock < board.getThrottledClock() || board.hasDueTravelers()) && board.HasIndex() && !board.needsReload
+	return (clock < board.getUncheckedClock() || board.hasDueTravelers()) && board.HasIndex() && !board.needsReload
 }
 
 // checkAgents proceeds in rounds, because a derived step makes further agents unchecked. The checks of a round
@@ -113,8 +113,12 @@ func (tile *tile) checkAgents() {
 	agents := slices.DeleteFunc(takeAll(&tile.pending), func(queued location) bool {
 		return tile.board.isStaleCheck(queued)
 	})
+	lastCertainStep := tile.board.GetLastCertainStep()
 	for index, current := range agents {
-		if tile.checkAgent(current) {
+		switch isIdle := tile.checkAgent(current); {
+		case isIdle && current.step >= lastCertainStep:
+			tile.parkAgent(current.agent)
+		case isIdle:
 			tile.pending = append(tile.pending, current)
 		}
 		tile.work += workPerCheck
@@ -171,6 +175,7 @@ func (board *Scoreboard) mergeChecks(tile *tile) {
 	for _, current := range takeAll(&tile.ready) {
 		board.ready.push(current.step, current.agent)
 	}
+	board.parked = append(board.parked, takeAll(&tile.parked)...)
 	for _, added := range takeAll(&tile.crossTileWaits) {
 		board.linkWaiter(added)
 	}

@@ -37,11 +37,15 @@ const (
 	WaitCauseMaxSkew WaitCause = "max_skew"
 	// WaitCauseLookahead replaces WaitCauseMaxSkew if lookahead is at most max_skew.
 	WaitCauseLookahead WaitCause = "lookahead"
+	// WaitCauseMessageDelay replaces both if message_delay is below lookahead and at most max_skew.
+	WaitCauseMessageDelay WaitCause = "message_delay"
 )
 
 // GetWaitCause classifies a result of GetBlocker.
 func (board *Scoreboard) GetWaitCause(agent, blocker world.AgentIndex, throttled bool) WaitCause {
 	switch {
+	case throttled && board.rules.MessageDelay == board.rules.MaxSkew:
+		return WaitCauseMessageDelay
 	case throttled && board.rules.Lookahead == board.rules.MaxSkew:
 		return WaitCauseLookahead
 	case throttled:

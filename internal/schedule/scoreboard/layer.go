@@ -65,5 +65,6 @@ func (board *Scoreboard) raiseLowestSavedClock() {
 		board.travelers.dropFirstStep()
 		board.ready.dropFirstStep()
 		board.deferred.dropFirstStep()
+		board.unparkAgents()
 	}
 }

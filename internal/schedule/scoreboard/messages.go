@@ -28,6 +28,9 @@ func (board *Scoreboard) WakeAt(agent world.AgentIndex, step world.Step) {
 		board.dueMessages[step] = make([]uint64, (len(board.agents)+63)/64)
 	}
 	board.dueMessages[step][agent/64] |= 1 << (agent % 64)
+	if board.allowsGuesses && step == board.GetClock(agent)+1 {
+		board.unparkAgent(agent)
+	}
 	if board.observer != nil {
 		board.observer.observeDueMessage(world.AgentStep{Agent: agent, Step: step})
 	}

@@ -10,7 +10,8 @@
 // The cutoff is Radius, or the distance of A's k-th nearest known neighbor at t
 // once k = MaxNeighbors of them are known. Only agents in A's room count there, but a laggard in
 // any room blocks. So does one that A follows, at any distance (follows.go). Lookahead
-// lowers MaxSkew, so that messages (messages.go) and moves above MaxSpeed (travel.go)
+// and MessageDelay (guesses.go)
+// lower MaxSkew, so that messages (messages.go) and moves above MaxSpeed (travel.go)
 // are known in time. Agents may be born and removed (population.go). journal/readiness-rule.md has the proofs.
 //
 // Advance only records a step. DrainReady then updates the index (index.go) and checks
@@ -90,6 +91,7 @@ type Scoreboard struct {
 	dueMessages    dueMessages
 	retention
 	population
+	guessing
 
 	// The queues are ordered by clock, and an item is stale once its agent has advanced.
 	// An agent that the skew limit throttles stays in unchecked, or in travelers if it is one.
@@ -120,9 +122,11 @@ func New(config Config, states []world.State) *Scoreboard {
 }
 
 func newEmptyScoreboard(config Config, agentCount int, lowestClock world.Step) *Scoreboard {
+	canGuess := config.Rules.AllowsGuesses()
 	config.Rules.MaxSkew = config.Rules.GetSkewLimit()
 	board := &Scoreboard{
-		rules: config.Rules, firstStep: config.FirstStep, lastStep: config.LastStep, strip: wholeWorld,
+		guessing: guessing{canGuess: canGuess},
+		rules:    config.Rules, firstStep: config.FirstStep, lastStep: config.LastStep, strip: wholeWorld,
 		lowestClock: lowestClock, lowestSavedClock: lowestClock, stepCap: world.MaxStep,
 		agents: make([]agentStatus, agentCount), indexedCount: agentCount, frontier: newQuadtree(config.Rules),
 		layers: []layer{{archive: newArchive(config.Rules)}}, tiling: newTiling(config.Execution),

@@ -108,6 +108,7 @@ type tile struct {
 	ready          []location
 	crossTileWaits []wait
 	neededSaves    []world.AgentIndex
+	parked         []world.AgentIndex
 	// The output of update phases.
 	derivations []derivation
 	// outsideEntries belong to agents that have moved out of the tile.

@@ -11,6 +11,7 @@ const (
 	notWaiting     waitReason = iota
 	waitForAdvance            // of a laggard
 	waitForSave               // of a derived state in the waiter's input
+	waitForInbox              // of a parked agent, which is in no list (guesses.go)
 )
 
 type wait struct {
@@ -39,7 +40,8 @@ func (board *Scoreboard) linkWaiter(added wait) {
 // unlinkWaiter ends the agent's wait, if it has one.
 func (board *Scoreboard) unlinkWaiter(agent world.AgentIndex) {
 	status := &board.agents[agent]
-	if status.waitReason == notWaiting {
+	if status.waitReason == notWaiting || status.waitReason == waitForInbox {
+		status.waitReason = notWaiting
 		return
 	}
 	status.waitReason = notWaiting

@@ -96,7 +96,7 @@ func (cut *cut) offerRecord(record *world.Record) (verdict, error) {
 
 func (cut *cut) addMessages(record *world.Record) {
 	for recipient := range record.Send.All() {
-		cut.addDueMessage(world.AgentStep{Agent: recipient, Step: record.Step + cut.rules.Lookahead})
+		cut.addDueMessage(world.AgentStep{Agent: recipient, Step: record.Step + cut.rules.GetMessageDelay()})
 	}
 	if record.InboxBacklog.Step > 0 || record.Inputs.Backlog.Step > 0 {
 		cut.addDueMessage(world.AgentStep{Agent: record.Agent, Step: record.Step + 1})

@@ -11,9 +11,9 @@ import (
 // inboxTracker repeats the delivery of messages, to compute the inbox backlog that each call must have.
 //
 // A call takes all due messages or exactly MaxInboxCount, so only every MaxInboxCount-th due message can become a
-// backlog, and the others are only counted. Apart from those keys, it holds the keys of the last lookahead steps.
+// backlog, and the others are only counted. Apart from those keys, it holds the keys of the last delay steps.
 type inboxTracker struct {
-	firstStep, lookahead world.Step
+	firstStep, delay world.Step
 	// inboxes is indexed by agent.
 	inboxes []inbox
 	// backlogs has the keys that the next calls of an agent must name, in order.
@@ -33,16 +33,16 @@ type pendingMessage struct {
 	key       world.MessageKey
 }
 
-func newInboxTracker(agentCount int, firstStep, lookahead world.Step) *inboxTracker {
+func newInboxTracker(agentCount int, firstStep, delay world.Step) *inboxTracker {
 	return &inboxTracker{
-		firstStep: firstStep, lookahead: lookahead,
+		firstStep: firstStep, delay: delay,
 		inboxes: make([]inbox, agentCount), backlogs: map[world.AgentIndex][]world.MessageKey{},
 	}
 }
 
 // addCarriedMessage requires each recipient's keys in ascending order.
 func (tracker *inboxTracker) addCarriedMessage(message pendingMessage) {
-	if message.key.Step+tracker.lookahead <= tracker.firstStep+1 {
+	if message.key.Step+tracker.delay <= tracker.firstStep+1 {
 		tracker.markDue(message)
 	} else {
 		tracker.pending = append(tracker.pending, message)
@@ -70,7 +70,7 @@ func (tracker *inboxTracker) addRecord(record *world.Record) error {
 	if record.Step == tracker.firstStep || record.IsSpan() && record.Idle.NeverWakes() {
 		return nil // It neither sends nor receives.
 	}
-	for len(tracker.pending) > 0 && tracker.pending[0].key.Step+tracker.lookahead <= record.Step {
+	for len(tracker.pending) > 0 && tracker.pending[0].key.Step+tracker.delay <= record.Step {
 		tracker.markDue(tracker.pending[0])
 		tracker.pending = tracker.pending[1:]
 	}
@@ -87,7 +87,7 @@ func (tracker *inboxTracker) addRecord(record *world.Record) error {
 		return fmt.Errorf("step %d of agent %d: the inbox backlog is %s, but the backup's messages imply %s",
 			record.Step, record.Agent, describeBacklog(record.InboxBacklog), describeBacklog(expected))
 	}
-	inbox.cursor = record.GetInboxCursor(tracker.firstStep, tracker.lookahead)
+	inbox.cursor = record.GetInboxCursor(tracker.firstStep, tracker.delay)
 	key := world.MessageKey{AgentStep: record.AgentStep}
 	for recipient := range record.Send.All() {
 		tracker.pending = append(tracker.pending, pendingMessage{recipient, key})

@@ -16,7 +16,7 @@ import (
 const messagesPerBlock = 1000
 
 func (cut *cut) addCarriedMessage(spec *pb.RunSpec, key *pb.MailboxKey) {
-	dueStep := max(key.GetStep()+spec.GetLookahead(), spec.GetFirstStep()+1)
+	dueStep := max(key.GetStep()+int32(spec.ResolveMessageDelay()), spec.GetFirstStep()+1)
 	cut.addDueMessage(world.AgentStep{Agent: world.AgentIndex(key.GetRecipient()), Step: world.Step(dueStep)})
 }
 

@@ -50,8 +50,8 @@ func NewReader(readBlock func() (*pb.BackupBlock, error)) (*Reader, error) {
 		return nil, backupfile.NewInvalidError("header: %w", err)
 	}
 	reader.cut = newCut(reader.Header, func(span *world.Record) error { return reader.visitSpan(span) })
-	if lookahead := reader.cut.rules.Lookahead; lookahead > 0 {
-		reader.inboxes = newInboxTracker(int(spec.GetAgentCount()), reader.cut.firstStep, lookahead)
+	if delay := reader.cut.rules.GetMessageDelay(); delay > 0 {
+		reader.inboxes = newInboxTracker(int(spec.GetAgentCount()), reader.cut.firstStep, delay)
 	}
 	if spec.CanCarryMessages() {
 		reader.digest = pb.NewAgentsDigest(spec)

@@ -99,6 +99,7 @@ func (encoder *messageEncoder) encodeTasks(
 		*buffer.tasks[index] = pb.Task{
 			CallId: uint64(task.Call), RunUid: uint64(task.Run), Agent: int32(task.Agent), Step: int32(task.Step),
 			KeyVariant: task.KeyVariant, PreviousError: task.PreviousError, Predicted: task.Predicted,
+			Guessed: task.Guessed,
 			Recheck: task.Recheck, Generation: task.Generation, UrlIndex: task.URLIndex, Input: input,
 			ModelAddress: task.ModelAddress,
 			IsReplay:     task.IsReplay,

@@ -125,23 +125,23 @@ func (cluster *Cluster) readMessagesAfter(
 }
 
 // ReadInbox returns the messages of the agent's call for step. The agent must have saved the step before, and
-// every agent the step that is the lookahead before.
+// every agent the step that is the message delay before.
 func (cluster *Cluster) ReadInbox(
 	ctx context.Context, run *pb.Run, life Life, step world.Step,
 ) ([]world.InboxMessage, error) {
-	spec, lookahead := run.GetSpec(), run.GetSpec().GetRules().Lookahead
-	if lookahead == 0 && !spec.HasBirths() || step <= max(life.FirstStep, world.Step(spec.GetFirstStep())) {
+	spec, delay := run.GetSpec(), run.GetSpec().ResolveMessageDelay()
+	if delay == 0 && !spec.HasBirths() || step <= max(life.FirstStep, world.Step(spec.GetFirstStep())) {
 		return nil, nil
 	}
 	previous, served, err := cluster.getServedRecord(ctx, run, life, step-1, 0)
 	if err == nil && previous.IsRemoved {
 		err = newOutsideLifeError(life.ID, step)
 	}
-	if err != nil || lookahead == 0 {
+	if err != nil || delay == 0 {
 		return nil, err
 	}
-	cursor := previous.GetInboxCursor(world.Step(run.GetSpec().GetFirstStep()), lookahead)
-	list, err := cluster.readMessagesAfter(ctx, run, served, life.ID, step-lookahead,
+	cursor := previous.GetInboxCursor(world.Step(run.GetSpec().GetFirstStep()), delay)
+	list, err := cluster.readMessagesAfter(ctx, run, served, life.ID, step-delay,
 		pb.NewMailboxKey(life.Agent, cursor))
 	inbox, _ := list.SplitInbox()
 	return inbox, err
@@ -153,14 +153,14 @@ func (cluster *Cluster) ReadInbox(
 func (cluster *Cluster) ScanUndeliveredMessages(
 	ctx context.Context, run *pb.Run, step world.Step, visit func(*pb.Message) error,
 ) error {
-	lookahead := run.GetSpec().GetRules().Lookahead
-	if lookahead == 0 {
+	delay := run.GetSpec().ResolveMessageDelay()
+	if delay == 0 {
 		return nil
 	}
 	var cursors []world.MessageKey
 	scan := &api.ScanRequest{Selection: api.Selection{FirstStep: step, LastStep: step, Omitted: api.AllButPositions}}
 	err := cluster.ScanSelection(ctx, run, scan, func(record *world.Record, _ []byte) error {
-		cursors = append(cursors, record.GetInboxCursor(world.Step(run.GetSpec().GetFirstStep()), lookahead))
+		cursors = append(cursors, record.GetInboxCursor(world.Step(run.GetSpec().GetFirstStep()), delay))
 		return nil
 	})
 	for first := 0; err == nil && first < len(cursors); {

@@ -109,8 +109,8 @@ type recipient struct {
 func (cluster *Cluster) ScanUndeliveredEnvelopes(
 	ctx context.Context, run *pb.Run, step world.Step, visit func(recipientID string, message *pb.Message) error,
 ) error {
-	lookahead, firstStep := run.GetSpec().GetRules().Lookahead, world.Step(run.GetSpec().GetFirstStep())
-	if lookahead == 0 {
+	delay, firstStep := run.GetSpec().ResolveMessageDelay(), world.Step(run.GetSpec().GetFirstStep())
+	if delay == 0 {
 		return nil
 	}
 	var recipients []recipient
@@ -118,7 +118,7 @@ func (cluster *Cluster) ScanUndeliveredEnvelopes(
 	err := cluster.ScanSelection(ctx, run, scan, func(record *world.Record, _ []byte) error {
 		if !record.IsRemoved {
 			recipients = append(recipients,
-				recipient{id: string(record.ID), cursor: record.GetInboxCursor(firstStep, lookahead)})
+				recipient{id: string(record.ID), cursor: record.GetInboxCursor(firstStep, delay)})
 		}
 		return nil
 	})

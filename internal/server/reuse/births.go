@@ -160,7 +160,7 @@ func (matcher *matcher) compareInboxesByID(ctx context.Context, indexes []int, m
 		comparisons.Go(func() error {
 			lookup, expected := &matcher.batch.Lookups[index], []world.InboxMessage(nil)
 			_, found := matcher.findCall(lookup)
-			id, lastStep := getOwnID(lookup), lookup.Step-matcher.window.rules.Lookahead
+			id, lastStep := getOwnID(lookup), lookup.Step-matcher.window.rules.GetMessageDelay()
 			if matcher.window.mayHaveMessages(id, found.inboxCursor.Step, lastStep) {
 				matcher.hasRead.Store(true)
 				page, err := matcher.reader.ReadMessagesTo(ctx, matcher.batch.Origin, id, lastStep, found.inboxCursor)

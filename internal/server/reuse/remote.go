@@ -68,7 +68,7 @@ func (matcher *matcher) compareInboxes(ctx context.Context, indexes []int, match
 		cursors = append(cursors, pb.NewMailboxKey(found.agent, found.inboxCursor))
 	}
 	matcher.hasRead.Store(true)
-	lastStep := lookups[indexes[0]].Step - window.rules.Lookahead
+	lastStep := lookups[indexes[0]].Step - window.rules.GetMessageDelay()
 	page, err := matcher.reader.ReadMessages(ctx, matcher.batch.Origin, lastStep, cursors...)
 	if err != nil {
 		return 0, err
@@ -104,7 +104,7 @@ func (matcher *matcher) readForkInbox(
 ) (inbox []world.InboxMessage, backlog world.MessageKey, err error) {
 	if fork := matcher.batch.Fork; lookup.Remote.IsInboxOmitted {
 		var page *pb.MessageList
-		lastStep, cursor := lookup.Step-fork.GetSpec().GetRules().Lookahead, lookup.Remote.InboxCursor
+		lastStep, cursor := lookup.Step-fork.GetSpec().ResolveMessageDelay(), lookup.Remote.InboxCursor
 		if lookup.IDs != nil {
 			page, err = matcher.reader.ReadMessagesTo(ctx, fork, getOwnID(lookup), lastStep, cursor)
 		} else {

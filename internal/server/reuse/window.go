@@ -197,7 +197,7 @@ func (window *window) addRecord(current *frame, record *world.Record, encoded []
 		cursor.mayTravel = len(record.Idle.Path) > 0 && declaresTravel(window.rules, record)
 	}
 	if isSelfContained || !record.Idle.NeverWakes() {
-		cursor.inboxCursor = record.GetInboxCursor(window.originFirstStep, window.rules.Lookahead)
+		cursor.inboxCursor = record.GetInboxCursor(window.originFirstStep, window.rules.GetMessageDelay())
 	}
 	cursor.step, cursor.clock, cursor.position, cursor.path = record.Step, record.GetLastStep(), record.Position, nil
 	if isFirst || record.Public.Step == record.Step {

@@ -23,7 +23,8 @@ type difference struct {
 // scenarioNames has the fields whose path is no scenario key.
 var scenarioNames = map[string]string{
 	"reused_run": "the origin for from.reuse", "model.hedge_budget": "model.hedging.budget",
-	"model.prediction_budget": "model.prediction.budget",
+	"model.prediction_budget":   "model.prediction.budget",
+	"model.has_no_side_effects": "model.prediction.no_side_effects",
 }
 
 const absentValue = "none"

@@ -26,6 +26,7 @@ var (
 	operationalSettings = []string{
 		"model.urls", "model.timeout", "model.retry_timeout", "model.max_calls_per_second",
 		"model.max_concurrent_calls", "model.budget", "model.hedge_budget", "model.prediction_budget",
+		"model.has_no_side_effects",
 		"model.dispatch_order", "model.max_usage_per_second", "model.max_usage_per_call", "model.calls_per_endpoint",
 		"model.max_skipped_steps",
 		"model.openai.prompt_cache_key", "model.openai.served_models", "model.openai.context_tokens",

@@ -10,12 +10,16 @@ import (
 // running, so no further task is assigned in place of a held record.
 const maxHeldLatencyMicroseconds = 50_000
 
+// guessedBytesFactor relates the memory for the results of guesses to Limits.UnacknowledgedBytes.
+const guessedBytesFactor = 4
+
 // validity says whether a call's result may be saved.
 type validity uint8
 
 const (
 	validityConfirmed  validity = iota // the input matches the saved history of call.generation
 	validityPredicted                  // waiting for the coordinator's confirmation
+	validityGuessed                    // likewise, but outlives its session
 	validityUnverified                 // from an earlier session, or of an unlisted responder; waiting for a recheck
 	validityAborted                    // the result is never saved
 )
@@ -43,6 +47,8 @@ type call struct {
 	record []byte
 	// withheldBytes is the call's part of shard.withheldBytes.
 	withheldBytes int
+	// guessedBytes is the size of record if that was set under validityGuessed.
+	guessedBytes int
 	// isRecordHeld is set if the ActionSave for record follows TakeMessage instead of FinishCall.
 	isRecordHeld bool
 	// isUndecided is set if namedChildren is not empty, until nameCheck has passed in the call's generation.
@@ -74,10 +80,12 @@ func (table *Table) addCall(task *Task) {
 	}
 	if task.Predicted {
 		added.validity = validityPredicted
+	} else if task.Guessed {
+		added.validity = validityGuessed
 	}
 	table.calls[task.CallID], task.call = added, added
 	table.counts.addCall(task.Run)
-	if table.draining {
+	if table.draining || task.Guessed && table.guessedBytes > guessedBytesFactor*table.limits.UnacknowledgedBytes {
 		table.abortCall(added)
 	} else if table.enqueueTask(task) {
 		table.waiting = append(table.waiting, added)
@@ -167,6 +175,9 @@ func (table *Table) FinishCall(task *Task, report *pb.CallReport, record []byte)
 	call.report = report
 	if call.validity != validityAborted {
 		call.record = record
+	}
+	if call.validity == validityGuessed {
+		call.guessedBytes, table.guessedBytes = len(record), table.guessedBytes+len(record)
 	}
 	if call.hasUnlistedResult() {
 		report.Responder = call.responder

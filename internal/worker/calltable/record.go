@@ -144,7 +144,7 @@ func (table *Table) dropRecord(call *call) {
 	if call.isSaving() {
 		table.releaseRecordBytes(call)
 	}
-	call.record = nil
+	call.record, call.guessedBytes, table.guessedBytes = nil, 0, table.guessedBytes-call.guessedBytes
 	table.releaseWithheldReport(call)
 	table.removeIfComplete(call)
 }

@@ -9,6 +9,8 @@ func (table *Table) revokeGeneration(uid uint64) {
 		switch {
 		case !call.hasBegun || call.validity == validityPredicted:
 			table.abortCall(call)
+		case call.validity == validityGuessed:
+			call.validity = validityUnverified
 		case call.validity == validityConfirmed:
 			if call.isSaving() {
 				table.releaseRecordBytes(call)

@@ -27,7 +27,8 @@ func (table *Table) BuildAnnouncement() *pb.Announcement {
 // ApplyControls handles the fields of a message that follow its tasks.
 func (table *Table) ApplyControls(message *pb.CoordinatorMessage) {
 	for _, id := range message.GetConfirmedCallIds() {
-		if call := table.calls[id]; call != nil && call.validity == validityPredicted {
+		if call := table.calls[id]; call != nil &&
+			(call.validity == validityPredicted || call.validity == validityGuessed) {
 			call.validity = validityConfirmed
 			table.saveIfConfirmed(call)
 		} else if call != nil && call.validity == validityConfirmed {
@@ -165,7 +166,7 @@ func (table *Table) EndSession() {
 			table.markReported(call)
 		case call.isSavedButUnreported(): // If announced, it would get a recheck that must fail.
 			table.markReported(call)
-		case call.validity == validityConfirmed:
+		case call.validity == validityConfirmed, call.validity == validityGuessed:
 			call.validity = validityUnverified
 		}
 	}

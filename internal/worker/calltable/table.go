@@ -10,8 +10,8 @@
 // that a record carries a generation only if its call's input equals the one that
 // this generation's coordinator built. A call gets a generation in two ways:
 //
-//  1. from its own task, whose input is that input by definition. A prediction gets
-//     it once the coordinator confirms that the input proved true;
+//  1. from its own task, whose input is that input by definition. A prediction or a
+//     guess gets it once the coordinator confirms that the input proved true;
 //  2. from a recheck, whose input has been compared with the call's.
 //
 // The worker cannot see what happens to the cluster between two sessions: it may have
@@ -36,7 +36,8 @@ type Limits struct {
 	RequestBytes int
 	// QueuedBytes limits the sum of Task.QueuedBytes before ActionLoad.
 	QueuedBytes int
-	// UnacknowledgedBytes is the size of one shard's records above which finished calls keep their slots.
+	// UnacknowledgedBytes is the size of one shard's records above which finished calls keep their slots. Above
+	// guessedBytesFactor times that in the records of unconfirmed guesses, further guesses are returned.
 	// Those of its paced runs count separately.
 	UnacknowledgedBytes int
 }
@@ -47,11 +48,11 @@ type Task struct {
 	CallID uint64
 	Run    world.RunUID
 	world.AgentStep
-	Shard              int
-	Generation         uint64
-	Predicted, Recheck bool
-	URLIndex           int32
-	ModelAddress       string
+	Shard                       int
+	Generation                  uint64
+	Predicted, Guessed, Recheck bool
+	URLIndex                    int32
+	ModelAddress                string
 	// HasBatchedReport is set if the driver waits between its messages, which it does only under a backlog.
 	HasBatchedReport bool
 
@@ -144,6 +145,8 @@ type Table struct {
 
 	lanes                     []*lane
 	queuedBytes, requestBytes int
+	// guessedBytes is the sum of call.guessedBytes.
+	guessedBytes int
 
 	shards map[int]*shard
 

@@ -20,6 +20,7 @@ const (
 func validateEffects(spec *pb.RunSpec) error {
 	return cmp.Or(
 		CheckRange("lookahead", spec.GetLookahead(), 0, world.MaxSkew),
+		CheckRange("message_delay", spec.GetMessageDelay(), 0, max(0, spec.GetLookahead()-1)),
 		CheckRange("earlier_totals", len(spec.GetEarlierTotals()), 0, world.MaxSkew-1),
 		validateCounterNames(spec),
 		validateParamChanges(spec.GetParamChanges()),

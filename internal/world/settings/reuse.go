@@ -14,8 +14,8 @@ func CheckSameModel(fork, origin *pb.RunSpec) error {
 	model, originModel := fork.GetModel(), origin.GetModel()
 	rules, originRules := fork.GetRules(), origin.GetRules()
 	rules.MaxSkew, rules.MaxNeighbors = originRules.MaxSkew, originRules.MaxNeighbors
-	if model.GetOpenai().GetMaxMessages() == 0 { // Only the instructions for sending state the lookahead.
-		rules.Lookahead = originRules.Lookahead
+	if model.GetOpenai().GetMaxMessages() == 0 { // Only the instructions for sending state the delay.
+		rules.Lookahead, rules.MessageDelay = originRules.Lookahead, originRules.MessageDelay
 	}
 	var key string
 	switch {
@@ -26,7 +26,8 @@ func CheckSameModel(fork, origin *pb.RunSpec) error {
 	case !proto.Equal(model.GetOpenai().CopyAnswerSettings(), originModel.GetOpenai().CopyAnswerSettings()):
 		key = "prompt and other model.openai settings"
 	case model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI && rules != originRules:
-		key = "world, radius, max_speed, metric and lookahead, on which kind openai bases its prompts and moves"
+		key = "world, radius, max_speed, metric, lookahead and message_delay, on which kind openai bases " +
+			"its prompts and moves"
 	case model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI &&
 		!slices.Equal(fork.GetCounterNames(), origin.GetCounterNames()):
 		key = "counter_names, which the prompts of kind openai can print"

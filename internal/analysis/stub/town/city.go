@@ -184,7 +184,7 @@ func (town *Town) getPresence(resident Resident) (arrivalStep, departureStep int
 	case index < 0 || index >= city.TransientCount:
 		return 0, math.MaxInt64
 	case index < city.countArrivals():
-		return city.getInvitationStep(index) + int64(town.rules.Lookahead), math.MaxInt64
+		return city.getInvitationStep(index) + int64(town.rules.GetMessageDelay()), math.MaxInt64
 	default:
 		return 0, 1 + resident.key.derive(labelDeparture).drawInteger(city.TransientSteps)
 	}

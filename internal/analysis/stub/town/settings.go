@@ -160,12 +160,13 @@ func (settings Settings) validateCombination() (key string, err error) {
 
 // header holds everything that a town needs and a model request lacks.
 type header struct {
-	Width     int64        `json:"width"`
-	Height    int64        `json:"height"`
-	Radius    int64        `json:"radius"`
-	MaxSpeed  int64        `json:"max_speed"`
-	Metric    world.Metric `json:"metric,omitzero"`
-	Lookahead world.Step   `json:"lookahead,omitzero"`
+	Width        int64        `json:"width"`
+	Height       int64        `json:"height"`
+	Radius       int64        `json:"radius"`
+	MaxSpeed     int64        `json:"max_speed"`
+	Metric       world.Metric `json:"metric,omitzero"`
+	Lookahead    world.Step   `json:"lookahead,omitzero"`
+	MessageDelay world.Step   `json:"message_delay,omitzero"`
 	Settings
 }
 
@@ -174,9 +175,13 @@ func FormatHeader(rules world.Rules, settings Settings) string {
 	if settings.City == (City{}) {
 		rules.Lookahead = 0 // It changes no response, so a fork that changes it keeps the model.
 	}
+	if settings.City.TransientCount == 0 {
+		rules.MessageDelay = 0
+	}
 	// Marshal fails only on NaN or invalid UTF-8, which Validate refuses.
 	encoded, _ := json.Marshal(header{
-		rules.Width, rules.Height, rules.Radius, rules.MaxSpeed, rules.Metric, rules.Lookahead, settings,
+		rules.Width, rules.Height, rules.Radius, rules.MaxSpeed, rules.Metric, rules.Lookahead, rules.MessageDelay,
+		settings,
 	})
 	return string(encoded)
 }
@@ -205,5 +210,6 @@ func ParseHeader(value string) (*Town, error) {
 	return New(world.Rules{
 		Width: parsed.Width, Height: parsed.Height,
 		Radius: parsed.Radius, MaxSpeed: parsed.MaxSpeed, Metric: parsed.Metric, Lookahead: parsed.Lookahead,
+		MessageDelay: max(0, min(parsed.MessageDelay, parsed.Lookahead)),
 	}, parsed.Settings), nil
 }

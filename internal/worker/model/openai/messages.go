@@ -10,7 +10,7 @@ import (
 	"outstep/internal/world"
 )
 
-// sendInstructions is appended to replyInstructions if max_messages is positive. It takes that and the lookahead.
+// sendInstructions is appended to replyInstructions if max_messages is positive. It takes that and the delay.
 const sendInstructions = "\n" + `"send": a list of at most %d private messages {"to": the exact id of an agent, ` +
 	`"text": your message}, or [] for none. They reach any distance, after %d steps.`
 

@@ -114,7 +114,7 @@ func (adapter *Adapter) renderTemplates(request *world.Request, state *agentStat
 		instructions += fmt.Sprintf(waitInstructions, adapter.maxIdleSteps)
 	}
 	if adapter.maxMessageCount > 0 {
-		instructions += fmt.Sprintf(sendInstructions, adapter.maxMessageCount, rules.Lookahead)
+		instructions += fmt.Sprintf(sendInstructions, adapter.maxMessageCount, rules.GetMessageDelay())
 	}
 	model, err := adapter.renderModel(data)
 	return renderedTexts{
