@@ -70,7 +70,10 @@ birth no shard has, and a reused slot whose previous agent a search could still 
 
 **Rewinds** cut the lives at the kept step. An agent that was removed later is living again.
 
-**Backups** hold the stored records up to `min_step`, so they need no scoreboard. A restore gives each child an index on its parent's new
+**Backups** have a consistent cut, which a scoreboard selects as in any run. The first version ended at `min_step`, and a restore paid again for
+up to `max_skew` steps. A record does not say how many children it has, and a resumed scan can return a parent without one. So a first scan lists the
+calls above `min_step`, whose children the second scan then cannot miss. A call that names a child is in the cut only if that birth is. The reader does
+not repeat the cut: the restored run's load checks it. A restore gives each child an index on its parent's new
 shard, by the shard's own rule, and the shard checks that choice. Keeping the original indexes was simpler, but a load then gets a child and
 its parent from different feeds, and the parent could advance first.
 
@@ -110,7 +113,6 @@ CPU time, which is that of all of outstep's processes, says anything. 100,000 li
 | Gap | Note |
 | --- | --- |
 | `plan` and `bench` | They report no snapshot lag, and `bench` neither dispatch latency nor `verify`'s rate. The lower bound breaks ties under `max_neighbors` by index. A plan does not extrapolate a population's growth. |
-| Steps above `min_step` in a backup | They are recomputed after a restore. `backup/cut.go` would need the scoreboard's population. |
 | Balance | A town that descends from few agents uses few shards. A restore could spread the children that are born below the load's first step. |
 | Index limit | The run pauses once a shard has 10^7 / shard count indexes. No test reaches that. |
 | Cost of history | A fork lists its origin's ids, and `verify` its names, by reading from the first step. A replica loads 8 bytes for each life. |

@@ -55,6 +55,18 @@ type NamedChild struct {
 // IsBirth reports whether the record is the first of a child.
 func (record *Record) IsBirth() bool { return record.Parent != nil }
 
+// ListNames returns the ids in the follows and the messages of a record of a run with births.
+func (record *Record) ListNames() (ids []string) {
+	_, follows, _ := record.Attributes.Split()
+	for id := range follows.IDs() {
+		ids = append(ids, string(id))
+	}
+	for _, body := range record.Send.All() {
+		ids = append(ids, string(DecodeEnvelope(body).To))
+	}
+	return ids
+}
+
 // GetID returns the id of the record's agent. ids is read only in a run without births.
 func (record *Record) GetID(ids AgentIDs) string {
 	if record.ID != nil {

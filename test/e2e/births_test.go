@@ -319,6 +319,7 @@ func TestRunWithBirthsContinuesFromABackupWithAnotherShardCount(t *testing.T) {
 				current = &run{t, getSharedCluster(t, shardCount), current.id}
 				current.cluster.startCommand(t, "restore", backupPath).requireExit(0)
 				require.Equal(t, expected, current.exportAllFields("--steps", steps))
+				require.Equal(t, status.SavedSteps, current.getStatus().SavedSteps)
 				budget := fmt.Sprint("model.budget.calls=", []int{900, 1800, 100_000}[index])
 				current.startSubmit(town.path, "--set", budget).requireExit(0)
 				if current.getStatus().State == "paused" {
@@ -326,6 +327,47 @@ func TestRunWithBirthsContinuesFromABackupWithAnotherShardCount(t *testing.T) {
 				}
 			}
 			town.requireLockstep(current)
+		})
+	}
+}
+
+// One call blocks until the other agents are as far ahead as they can be.
+func TestBackupOfARunWithBirthsHasTheStepsAboveMinStep(t *testing.T) {
+	t.Parallel()
+	for name, settings := range map[string]string{
+		"no lookahead": "max_agents: 100000\nmax_skew: 8", "lookahead": remoteHiveSettings + "6\nmax_neighbors: 3",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			model := hive.Model{SpawnShare: 0.08, RemoveShare: 0.12}
+			town, release := startHive(t, model, 60, "steps: 20\n"+settings, ""), make(chan struct{})
+			town.onCall.Store(new(func(callCount int64, request *http.Request) {
+				if callCount == 250 {
+					select {
+					case <-release:
+					case <-request.Context().Done():
+					}
+				}
+			}))
+			original := getSharedCluster(t, 3).submitRun(t, town.path)
+			defer close(release)
+			earlyPath := original.writeBackup()
+			var status runStatus
+			waitUntil(t, "the other agents are ahead", func() bool {
+				status = original.getStatus()
+				return town.callCount.Load() >= 250 && status.MaxStep >= status.MinStep+4
+			})
+			for _, path := range []string{earlyPath, original.writeBackup()} {
+				restored := &run{t, getSharedCluster(t, 1), original.id}
+				restored.cluster.startCommand(t, "restore", path).requireExit(0)
+				if path != earlyPath {
+					require.GreaterOrEqual(t, restored.getStatus().SavedSteps, status.SavedSteps)
+				}
+				restored.runCommand("resume")
+				town.requireLockstep(restored)
+				restored.runCommand("delete")
+			}
+			original.runCommand("cancel")
 		})
 	}
 }

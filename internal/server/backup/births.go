@@ -5,25 +5,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/backupfile"
 	"outstep/internal/world"
 )
 
-// The backup of a run with births ends at its min_step, so it needs no scoreboard. Its records keep the indexes of the
-// original, which only order those of one step.
+// The records in the backup of a run with births are ordered by step. They keep the indexes of the original, which
+// matter only at the first step.
 
-// populationChecker checks that records, ordered by step and then index, are all steps of a run up to minStep.
+// populationChecker checks that records are all steps of a run up to minStep, and continue those lives above it.
 type populationChecker struct {
 	rules              world.Rules
 	firstStep, minStep world.Step
-	// initialIDs is needed only until the first step is complete.
-	initialIDs []string
-	next       world.AgentStep
-	// agents has those that exist at next.Step, or did at the step before.
+	lastStep           world.Step
+	initialIDs         []string
+	step               world.Step
+	// agents has those that are living, or were removed at step.
 	agents map[string]*checkedAgent
-	// children has those of next.Step, by the id of their parent.
+	// children has those of step, by the id of their parent.
 	children map[string]map[string]world.Position
 }
 
@@ -41,19 +42,18 @@ func newPopulationChecker(header *pb.BackupHeader) *populationChecker {
 	firstStep := world.Step(spec.GetFirstStep())
 	return &populationChecker{
 		rules: spec.GetRules(), firstStep: firstStep, minStep: world.Step(header.GetMinStep()),
-		next: world.AgentStep{Step: firstStep}, agents: map[string]*checkedAgent{},
+		lastStep: world.Step(spec.GetSteps()), step: firstStep, agents: map[string]*checkedAgent{},
 		children: map[string]map[string]world.Position{},
 	}
 }
 
 func (checker *populationChecker) addRecord(record *world.Record) error {
-	if record.Compare(checker.next) < 0 || record.GetLastStep() > checker.minStep {
-		return fmt.Errorf("step %d of agent %q is out of order or above min_step", record.Step, record.ID)
+	if record.Step < checker.step || record.GetLastStep() > checker.lastStep {
+		return fmt.Errorf("step %d of agent %q is out of order or outside the run", record.Step, record.ID)
 	}
 	if err := checker.advanceStep(record.Step); err != nil {
 		return err
 	}
-	checker.next.Agent = record.Agent + 1
 	if err := cmp.Or(record.ValidateStored(checker.firstStep), checker.extendLife(record)); err != nil {
 		return fmt.Errorf("step %d of agent %q: %w", record.Step, record.ID, err)
 	}
@@ -86,34 +86,37 @@ func (checker *populationChecker) extendLife(record *world.Record) error {
 	return agent.addRecord(&checker.rules, record, isFirst)
 }
 
-// advanceStep checks that the steps below step are complete.
+// advanceStep checks the steps below step.
 func (checker *populationChecker) advanceStep(step world.Step) error {
-	if step == checker.next.Step {
+	if step == checker.step {
 		return nil
 	}
-	if checker.next.Step == checker.firstStep && len(checker.agents) != len(checker.initialIDs) {
+	if checker.step == checker.firstStep && len(checker.agents) != len(checker.initialIDs) {
 		return fmt.Errorf("found %d of %d initial states", len(checker.agents), len(checker.initialIDs))
 	}
 	for parentID, children := range checker.children {
 		if !checker.couldSpawn(parentID, children) {
-			return fmt.Errorf("step %d of agent %q cannot have spawned its children", checker.next.Step, parentID)
+			return fmt.Errorf("step %d of agent %q cannot have spawned its children", checker.step, parentID)
 		}
 	}
+	maps.DeleteFunc(checker.agents, func(_ string, agent *checkedAgent) bool { return agent.isRemoved })
+	clear(checker.children)
+	checker.step = step
+	return checker.checkComplete(min(step-1, checker.minStep))
+}
+
+func (checker *populationChecker) checkComplete(step world.Step) error {
 	for id, agent := range checker.agents {
-		if agent.isRemoved {
-			delete(checker.agents, id)
-		} else if agent.clock < step-1 {
+		if agent.clock < step && !agent.isRemoved {
 			return fmt.Errorf("step %d of agent %q is missing", agent.clock+1, id)
 		}
 	}
-	clear(checker.children)
-	checker.next, checker.initialIDs = world.AgentStep{Step: step}, nil
 	return nil
 }
 
 func (checker *populationChecker) couldSpawn(parentID string, children map[string]world.Position) bool {
 	parent, rules := checker.agents[parentID], &checker.rules
-	if parent == nil || parent.spawnStep != checker.next.Step || len(children) > world.MaxSpawnCount {
+	if parent == nil || parent.spawnStep != checker.step || len(children) > world.MaxSpawnCount {
 		return false
 	}
 	for index := range len(children) {
@@ -125,35 +128,43 @@ func (checker *populationChecker) couldSpawn(parentID string, children map[strin
 	return true
 }
 
-func (checker *populationChecker) finish() error { return checker.advanceStep(checker.minStep + 1) }
+func (checker *populationChecker) finish() error { return checker.advanceStep(checker.lastStep + 1) }
 
-// writePopulation is writeRecords for a run with births.
+// writePopulation writes the inputs, the carried messages and the records of a run with births.
 func writePopulation(
-	ctx context.Context, source Source, header *pb.BackupHeader, ids []string, file *backupfile.Writer,
-) error {
-	checker, block := newPopulationChecker(header), &pb.BackupBlock_Records{}
+	ctx context.Context, source Source, header *pb.BackupHeader, progress *pb.Progress, ids []string,
+	file *backupfile.Writer,
+) (err error) {
+	checker, block, run := newPopulationChecker(header), &pb.BackupBlock_Records{}, header.GetRun()
 	checker.initialIDs = ids
-	if err := writeCarriedMessages(ctx, source, header.GetRun(), newCut(header, nil), file); err != nil {
+	cut, carried := newPopulationCut(checker, world.Step(progress.GetMaxStep())), newCut(header, nil)
+	if cut.listedCalls, err = listCalls(ctx, source, run, progress); err != nil {
 		return err
 	}
-	addRecord := func(record *world.Record, _ []byte) error {
+	if cut.wakes, err = writeInputs(ctx, source, header, progress, file); err != nil {
+		return err
+	}
+	if err := writeCarriedMessages(ctx, source, run, carried, file); err != nil {
+		return err
+	}
+	for due := range carried.dueMessages {
+		cut.dueSteps[callKey{ids[due.Agent], due.Step}] = true
+	}
+	cut.emit = func(record *world.Record) error {
 		if len(block.Records) >= backupfile.TargetBlockBytes {
 			if err := file.WriteBlock(&pb.BackupBlock{Kind: block}); err != nil {
 				return err
 			}
 			block.Records = block.Records[:0]
 		}
-		if record.GetLastStep() > checker.minStep {
-			record.ClipSpan(record.Step, checker.minStep)
-		}
 		block.Records = world.AppendRecord(block.Records, record)
 		return checker.addRecord(record)
 	}
-	if err := source.ScanStoredRecords(ctx, header.GetRun(), checker.firstStep, checker.minStep,
-		addRecord); err != nil {
+	offerRecord := func(record *world.Record, _ []byte) error { return cut.offerRecord(record) }
+	if err := source.ScanStoredRecords(ctx, run, checker.firstStep, cut.lastStep, offerRecord); err != nil {
 		return err
 	}
-	if err := checker.finish(); err != nil {
+	if err := cmp.Or(cut.finish(), checker.finish()); err != nil {
 		return err
 	}
 	return file.WriteBlock(&pb.BackupBlock{Kind: block})

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -52,5 +53,41 @@ func TestPopulationCheckerRefusesImpossibleHistories(t *testing.T) {
 		records := buildFamilyHistory()
 		edit(records)
 		require.ErrorContains(t, check(records), expected)
+	}
+}
+
+// Step 2 of "ada" names the child of step 1 of "far". The two are too distant to block each other.
+func TestPopulationCutHasACallOnlyWithTheBirthsThatItNames(t *testing.T) {
+	childID := world.DeriveChildID("far", 1, 0)
+	buildRecord := func(id string, step world.Step, x int32) world.Record {
+		record := newRecord(0, step, world.Position{X: x})
+		record.ID, record.Public.Step, record.Private.Step = []byte(id), step, step
+		return record
+	}
+	records := []world.Record{
+		buildRecord("ada", 0, 0), buildRecord("far", 0, 90), buildRecord(childID, 1, 90), buildRecord("ada", 1, 0),
+		buildRecord("far", 1, 90), buildRecord("ada", 2, 0),
+	}
+	records[1].Agent, records[2].Parent = 1, []byte("far")
+	records[5].Send = world.EncodeEnvelopes("ada", []world.NamedMessage{{To: childID, Body: []byte("1")}})
+	for _, isParentListed := range []bool{true, false} {
+		spec := &pb.RunSpec{Width: 99, Height: 1, Steps: 5, MaxSkew: 8, Lookahead: 4, AgentCount: 2, MaxAgents: 9}
+		header := &pb.BackupHeader{Run: &pb.Run{Spec: spec}}
+		checker := newPopulationChecker(header)
+		checker.initialIDs = []string{"ada", "far"}
+		cut, emittedCount := newPopulationCut(checker, 2), 0
+		cut.wakes, cut.listedCalls = newInputWakes(header), map[callKey][]string{{"ada", 1}: nil, {"ada", 2}: {childID}}
+		if isParentListed {
+			cut.listedCalls[callKey{"far", 1}] = nil
+		}
+		cut.emit = func(record *world.Record) error {
+			emittedCount++
+			return checker.addRecord(record)
+		}
+		for index := range records {
+			require.NoError(t, cut.offerRecord(&records[index]))
+		}
+		require.NoError(t, cmp.Or(cut.finish(), checker.finish()))
+		require.Equal(t, map[bool]int{true: 6, false: 3}[isParentListed], emittedCount)
 	}
 }

@@ -39,9 +39,8 @@ type Source interface {
 	) error
 }
 
-// WriteRun writes a backup that has at least every step that was saved before the call, or with births every complete
-// one. After an error, which is a gRPC status unless output returned it, the output is truncated, so no reader
-// accepts it.
+// WriteRun writes a backup that has at least every step that was saved before the call. After an error, which is a
+// gRPC status unless output returned it, the output is truncated, so no reader accepts it.
 func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer) error {
 	// A restored run has no lineage, so it could not tell that its records come from different histories.
 	if err := source.CheckHistory(ctx, run, world.MaxStep); err != nil {
@@ -77,20 +76,10 @@ func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer)
 			return err
 		}
 	}
-	source, err = limitClocks(ctx, source, run, progress)
-	if err != nil {
-		return err
-	}
-	wakes, err := writeInputs(ctx, source, header, progress, file)
-	if err != nil {
-		return err
-	}
 	if run.GetSpec().HasBirths() {
-		err = writePopulation(ctx, source, header, ids, file)
+		err = writePopulation(ctx, source, header, progress, ids, file)
 	} else {
-		cut := newCut(header, func(*world.Record) error { return nil })
-		wakes.applyTo(cut, ids)
-		err = writeRecords(ctx, source, header, cut, world.Step(progress.GetMaxStep()), file)
+		err = writeFixedPopulation(ctx, source, header, progress, ids, file)
 	}
 	if err != nil {
 		return err
@@ -116,6 +105,23 @@ func redactRun(run *pb.Run) *pb.Run {
 // readShards returns each shard's progress and lineage.
 func readShards(ctx context.Context, source Source, run *pb.Run) ([]*pb.Progress, error) {
 	return query.ReadLineages(ctx, source, len(source.GetRouting().GetShards()), world.RunUID(run.GetUid()))
+}
+
+func writeFixedPopulation(
+	ctx context.Context, source Source, header *pb.BackupHeader, progress *pb.Progress, ids []string,
+	file *backupfile.Writer,
+) error {
+	source, err := limitClocks(ctx, source, header.GetRun(), progress)
+	if err != nil {
+		return err
+	}
+	wakes, err := writeInputs(ctx, source, header, progress, file)
+	if err != nil {
+		return err
+	}
+	cut := newCut(header, func(*world.Record) error { return nil })
+	wakes.applyTo(cut, ids)
+	return writeRecords(ctx, source, header, cut, world.Step(progress.GetMaxStep()), file)
 }
 
 func writeRecords(

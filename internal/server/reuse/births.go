@@ -185,7 +185,7 @@ func (matcher *matcher) copyChildren(
 	if frame.ids == nil { // The fork has inherited every id.
 		return nil, true, nil
 	}
-	fork, names := matcher.batch.Fork.GetSpec(), appendNames(nil, parent)
+	fork, names := matcher.batch.Fork.GetSpec(), parent.ListNames()
 	for index := 0; len(frame.children) > 0; index++ {
 		id := world.DeriveChildID(getOwnID(lookup), lookup.Step, index)
 		stored, exists := frame.children[id]
@@ -198,7 +198,7 @@ func (matcher *matcher) copyChildren(
 			return nil, false, err
 		}
 		child.Agent = parent.Agent
-		encoded, names = world.AppendRecord(encoded, child), appendNames(names, child)
+		encoded, names = world.AppendRecord(encoded, child), append(names, child.ListNames()...)
 	}
 	for _, id := range names {
 		if exists, err := matcher.findName(ctx, id, lookup); !exists {
@@ -206,16 +206,6 @@ func (matcher *matcher) copyChildren(
 		}
 	}
 	return encoded, true, nil
-}
-
-func appendNames(names []string, record *world.Record) []string {
-	if attributes := record.Attributes.ResolveIDs(nil); attributes != nil {
-		names = append(names, attributes.Follows...)
-	}
-	for _, message := range record.Send.ResolveIDs(nil) {
-		names = append(names, message.To)
-	}
-	return names
 }
 
 // findName reports whether a name that was valid in the origin's response for the lookup is valid in the fork. As for a

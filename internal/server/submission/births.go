@@ -90,6 +90,7 @@ const minVacantStepCount = 2
 // indexAllocator gives the agents of a backup the indexes of this cluster. It chooses as a shard does: a child takes
 // the vacant index of its parent's shard with the lowest last step, and then the lowest number, or else a new one.
 type indexAllocator struct {
+	minStep world.Step
 	indexes map[string]world.AgentIndex
 	// nextIndexes and vacancies are indexed by shard.
 	nextIndexes []world.AgentIndex
@@ -106,7 +107,8 @@ func (allocator *indexAllocator) assignIndex(record *world.Record, isInitial boo
 	if isInitial {
 		shard = record.Agent.GetShard(shardCount)
 	}
-	if queue := allocator.vacancies[shard]; len(queue) > 0 && queue[0].Step+minVacantStepCount < record.Step {
+	if queue := allocator.vacancies[shard]; len(queue) > 0 &&
+		queue[0].Step+minVacantStepCount <= min(record.Step-1, allocator.minStep) {
 		record.Agent, allocator.vacancies[shard] = queue[0].Agent, queue[1:]
 	} else {
 		record.Agent = world.AgentIndex(shard) + allocator.nextIndexes[shard]
@@ -121,7 +123,7 @@ func (stager *recordStager) addPopulation(reader *backup.Reader) error {
 	stager.stripeAgents = world.MaxAgentCount
 	allocator := &indexAllocator{
 		indexes: map[string]world.AgentIndex{}, nextIndexes: make([]world.AgentIndex, stager.shardCount),
-		vacancies: make([][]world.AgentStep, stager.shardCount),
+		vacancies: make([][]world.AgentStep, stager.shardCount), minStep: world.Step(reader.Header.GetMinStep()),
 	}
 	var removals []world.Record
 	var encoded []byte
