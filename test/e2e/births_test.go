@@ -145,6 +145,7 @@ func TestBirthsEqualLockstepAfterServersAndWorkersAreKilled(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	for name, settings := range map[string]string{
 		"no lookahead": "max_agents: 100000", "lookahead 6": remoteHiveSettings + "6\nmax_neighbors: 4",
+		"guesses": remoteHiveSettings + "3\nmessage_delay: 1",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -161,7 +162,7 @@ func TestBirthsEqualLockstepAfterServersAndWorkersAreKilled(t *testing.T) {
 					}
 				}
 			}))
-			run := cluster.submitRun(t, town.path)
+			run := cluster.submitRun(t, town.path, "--set", allowGuesses)
 			for index := range cap(faultDue) {
 				waitUntil(t, "a call is blocked", func() bool { return len(faultDue) > 0 })
 				_, body := cluster.fetchPath(t, "/v1/cluster")

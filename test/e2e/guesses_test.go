@@ -40,6 +40,11 @@ func startGuessTown(t *testing.T, respondToGuess func(*call)) *guessTown {
 	return town
 }
 
+func (town *guessTown) submitWithTwoCalls(t *testing.T) *run {
+	return getSharedCluster(t, 3).submitRun(t, town.path, "--set", allowGuesses,
+		"--set", "model.max_concurrent_calls=2")
+}
+
 func (town *guessTown) listCalls(agentID string, step int) []*call {
 	return slices.DeleteFunc(town.getCalls(), func(call *call) bool {
 		return call.Agent.ID != agentID || call.Step != step
@@ -62,7 +67,7 @@ func (town *guessTown) requireOneRepeatedGuess(run *run) {
 func TestGuessIsHeldThroughAPauseAndRepeatedOnlyAfterAMessage(t *testing.T) {
 	t.Parallel()
 	town := startGuessTown(t, respondWithChecksum)
-	run := getSharedCluster(t, 3).submitRun(t, town.path, "--set", allowGuesses, "--set", "model.max_concurrent_calls=2")
+	run := town.submitWithTwoCalls(t)
 	// With two calls at a time, the second guess starts only if the first holds no slot.
 	town.waitForCalls(t, 5)
 	run.runCommand("pause")
@@ -88,7 +93,7 @@ func TestGuessSurvivesAFailover(t *testing.T) {
 func TestFailureOfAGuessCountsOnlyIfItsInboxProvesRight(t *testing.T) {
 	t.Parallel()
 	town := startGuessTown(t, func(call *call) { call.sendResponse(http.StatusOK, `{"x":-1}`) })
-	run := getSharedCluster(t, 3).submitRun(t, town.path, "--set", allowGuesses, "--set", "model.max_concurrent_calls=2")
+	run := town.submitWithTwoCalls(t)
 	town.waitForCalls(t, 5)
 	close(town.release)
 	run.runCommand("wait")
@@ -111,7 +116,8 @@ func TestMessageDelayEqualsLockstep(t *testing.T) {
 			steps := town.requireLockstep(origin)
 			origin.runCommand("verify", "--rerun")
 			previousCount := town.callCount.Load()
-			fork := origin.cluster.submitRun(t, town.writeFork(t, fmt.Sprintf("run: %s, step: 7, reuse: true", origin.id)))
+			path := town.writeFork(t, fmt.Sprintf("run: %s, step: 7, reuse: true", origin.id))
+			fork := origin.cluster.submitRun(t, path)
 			require.Equal(t, len(slices.Concat(steps[7:]...)), strings.Count(fork.waitAndExport(), "\n"))
 			fork.runCommand("diff", origin.id)
 			require.Equal(t, previousCount, town.callCount.Load())

@@ -6,7 +6,8 @@ import "slices"
 // violation, unless empty, is a pattern for the check that must report the bug.
 type plantedBug struct{ name, file, original, replacement, violation string }
 
-var plantedBugs = slices.Concat(plantedCoreBugs, plantedRemoteBugs, plantedVersionBugs, plantedBirthBugs, plantedGuessBugs)
+var plantedBugs = slices.Concat(
+	plantedCoreBugs, plantedRemoteBugs, plantedVersionBugs, plantedBirthBugs, plantedGuessBugs)
 
 var plantedCoreBugs = []plantedBug{
 	{

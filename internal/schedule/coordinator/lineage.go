@@ -92,7 +92,8 @@ func checkSkew(lowest, highest, maxSkew world.Step) *Inconsistency {
 	if highest-lowest <= maxSkew {
 		return nil
 	}
-	cause := fmt.Sprintf("clocks range from %d to %d, but max_skew, lookahead and message_delay allow a difference of %d",
+	cause := fmt.Sprintf(
+		"clocks range from %d to %d, but max_skew, lookahead and message_delay allow a difference of %d",
 		lowest, highest, maxSkew)
 	return &Inconsistency{Cause: cause, CommonStep: lowest}
 }

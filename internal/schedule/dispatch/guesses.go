@@ -70,7 +70,7 @@ func (run *Run) releaseCertainSteps() {
 	}
 	guesses.confirmed = nil
 	for _, agent := range guesses.agents {
-		if run.getNextStep(agent) == guesses.step && run.IsLiving(agent) { // An earlier coordinator's call may be saved.
+		if run.getNextStep(agent) == guesses.step && run.IsLiving(agent) {
 			run.acceptCertainStep(agent)
 			if failed, exists := guesses.failures[agent]; exists && run.agents[agent].IsReleased {
 				run.ready.Remove(&run.agents[agent].Agent)

@@ -12,8 +12,8 @@ import (
 
 // populationCut is cut for a run with births. Only the writer has one, and a restored run's load checks the result.
 //
-// Two things differ. A scan that is resumed can return a parent without its children, and a record can depend on a birth
-// that is in nobody's input. So an earlier scan lists the calls above minStep, which are then saved with their children
+// Two things differ. A resumed scan can return a parent without its children, and a record can depend on a birth that
+// is not in its input. So an earlier scan lists the calls above minStep, which are thus saved with their children
 // before the records are read, and the children that each names. A call is in the cut only if those births are.
 //
 // From baseStep on, the cut emits each idle step as a span of its own, and a step's births after its other records.
