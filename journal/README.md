@@ -8,6 +8,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [readiness-rule](readiness-rule.md): when a step may start, with proofs of safety and progress.
 - [scoreboard](scoreboard.md): the spatial index that applies the rule, and its cost per step.
 - [births](births.md): reusable indexes, and records that name agents by id.
+- [guessed-inboxes](guessed-inboxes.md): messages in the next step, without lockstep.
 - [inputs](inputs.md): who closes a step, and a list that no failover reads.
 - [coordinator-core](coordinator-core.md): one pure coordinator for the server and the simulation.
 - [dispatcher-packages](dispatcher-packages.md): splitting the dispatcher without changing a decision.

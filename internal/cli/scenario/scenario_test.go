@@ -125,8 +125,9 @@ max_neighbors: 8
 			Timeout: durationpb.New(1500 * time.Millisecond), RetryTimeout: durationpb.New(0),
 			MaxCallsPerSecond: 0.5, MaxConcurrentCalls: 7,
 			CallsPerEndpoint: 3, HedgeBudget: 0.1, PredictionBudget: 0.2,
-			DispatchOrder: pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP,
-			Budget:        map[string]float64{"calls": 1000, "prompt_tokens": 2.5, "tokens": 9},
+			HasNoSideEffects: true,
+			DispatchOrder:    pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP,
+			Budget:           map[string]float64{"calls": 1000, "prompt_tokens": 2.5, "tokens": 9},
 			Openai: &pb.OpenAI{
 				Model: "small", Prompt: "Act.", Temperature: new(0.0), MaxTokens: 1024, StructuredOutput: true,
 				MaxMemories: 20, Revision: 3,

@@ -102,7 +102,9 @@ func (run *Run) cancelGuess(agent world.AgentIndex) {
 // confirmGuess follows the release of the call's step.
 func (run *Run) confirmGuess(call *call) {
 	run.promoteCall(call)
-	run.dispatcher.pending.Confirms = append(run.dispatcher.pending.Confirms, call.getAssignment())
+	if call.state != callDisconnected { // Its worker's next session announces it, if it ever arrived.
+		run.dispatcher.pending.Confirms = append(run.dispatcher.pending.Confirms, call.getAssignment())
+	}
 	run.statistics.PredictionHitCount++
 	// With a longer delay, the messages of these results are not due at the next guesses' step.
 	if call.state == callSucceeded && run.rules.MessageDelay == 1 {
