@@ -92,11 +92,11 @@ var plantedRemoteBugs = []plantedBug{
 
 	{
 		"remote: message wakes late", "schedule/coordinator/remote.go",
-		"(recipient, message.Step+table.lookahead)", "(recipient, message.Step+table.lookahead+1)", "missed wake",
+		"(recipient, message.Step+table.messageDelay)", "(recipient, message.Step+table.messageDelay+1)", "missed wake",
 	},
 	{
 		"remote: message wakes early", "schedule/coordinator/remote.go",
-		"(recipient, message.Step+table.lookahead)", "(recipient, message.Step+table.lookahead-1)",
+		"(recipient, message.Step+table.messageDelay)", "(recipient, message.Step+table.messageDelay-1)",
 		"call of an idle step",
 	},
 	{
@@ -105,7 +105,7 @@ var plantedRemoteBugs = []plantedBug{
 	},
 	{
 		"remote: message delivered twice", "world/inbox.go",
-		"deliveryStep-lookahead+1", "deliveryStep-lookahead", "wrong inbox",
+		"deliveryStep-delay+1", "deliveryStep-delay", "wrong inbox",
 	},
 	{
 		"remote: message dropped in a period that never wakes", "world/inbox.go",
