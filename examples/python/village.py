@@ -12,6 +12,14 @@ def move_toward(coordinate: int, target: int) -> int:
     return coordinate + max(-1, min(1, target - coordinate))
 
 
+def parse_goal(body: object) -> list[int] | None:
+    """Return the position of an input {"goal": [x, y]}. A step that raises would pause the run."""
+    match body:
+        case {"goal": [int(x), int(y)]} if 0 <= x < 130 and 0 <= y < 90:  # as in village.yaml
+            return [x, y]
+    return None
+
+
 def step(request: Request) -> Response:
     """Compute one agent's next state. The result must depend only on `request`.
 
@@ -25,6 +33,10 @@ def step(request: Request) -> Response:
         venue = random.choice(list(VENUES))
         plan = {"venue": venue, "target": [axis + random.randint(-9, 9) for axis in VENUES[venue]]}
         output = f"Sets off for the {venue}."
+
+    for received in request.get("inputs", []):  # such as a click in examples/web/index.html
+        if goal := parse_goal(received["body"]):
+            plan, output = {"venue": None, "target": goal}, f"Is sent to {goal}."
 
     rumor = agent["public"]["rumor"]
     speaker = next((other for other in request["neighbors"] if other["public"]["rumor"]), None)

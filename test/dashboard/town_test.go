@@ -73,16 +73,22 @@ type model struct {
 	heldStatuses chan int
 	// holdsLastStep keeps the run from completing.
 	holdsLastStep atomic.Bool
+	// inputs gets the agent and the body of each input in a request.
+	inputs chan string
 }
 
 func startModel(t *testing.T) *model {
-	model := &model{heldStatuses: make(chan int)}
+	model := &model{heldStatuses: make(chan int), inputs: make(chan string, 100)}
 	server := loopback.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var input struct {
-			Step  int
-			Agent struct{ ID string }
+			Step   int
+			Agent  struct{ ID string }
+			Inputs []struct{ Body json.RawMessage }
 		}
 		assert.NoError(t, json.NewDecoder(request.Body).Decode(&input))
+		for _, received := range input.Inputs {
+			model.inputs <- input.Agent.ID + " " + string(received.Body)
+		}
 		var idle string
 		switch {
 		case input.Agent.ID == farID && input.Step == 2:

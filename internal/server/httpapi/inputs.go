@@ -20,6 +20,9 @@ func (handler *handler) serveNewInput(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return newError(api.CodeInvalidArgument, "cannot read the request body: %v", err)
 	}
+	if err := checkBodyDigest(request, text); err != nil {
+		return err
+	}
 	parsed, err := api.ParseInput(text)
 	if err != nil {
 		return newError(api.CodeInvalidArgument, "%v", err)

@@ -6,7 +6,7 @@ import json
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal, TypedDict, cast
 
-from outstep_service._codec import decode_json
+from outstep_service._codec import decode_json, encode_json
 
 from ._command import Connection
 
@@ -81,6 +81,25 @@ class Run:
     def delete(self) -> None:
         """Remove the run and its records."""
         self._run_command("delete")
+
+    def send_input(
+        self,
+        agent: str | None,
+        body: object = None,
+        *,
+        step: int | None = None,
+        request_id: int | None = None,
+    ) -> int:
+        """Save an input for `agent`, or for all if that is None, and return the step it is due at.
+
+        Without `step`, that is the lowest one that has not begun. After an error that leaves the
+        outcome unknown, a call with the same `request_id` adds the input at most once.
+        """
+        flags = [] if step is None else [f"--step={step}"]
+        flags += [] if request_id is None else [f"--request-id={request_id}"]
+        flags += ["--all", "--", self.id] if agent is None else ["--", self.id, str(agent)]
+        result = self._connection.run_command("send", "--json", *flags, encode_json(body).decode())
+        return int(json.loads(result.stdout)["step"])
 
     def stream_steps(
         self,

@@ -34,8 +34,16 @@ class Message(TypedDict):
 ReceivedMessage = TypedDict("ReceivedMessage", {"from": str, "step": int, "body": Any})
 
 
+class Input(TypedDict):
+    """A value from outside the run, which was due from `step` on."""
+
+    step: int
+    body: Any
+
+
 class _OptionalRequestKeys(TypedDict, total=False):
     params: Any
+    inputs: list[Input]  # absent unless one is due
     # These are present if the scenario has `lookahead`. A total of 0 is absent.
     inbox: list[ReceivedMessage]
     totals: dict[str, int]

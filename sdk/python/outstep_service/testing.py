@@ -16,7 +16,7 @@ import time_machine
 from ._attempt import CallState
 from ._codec import decode_json, encode_json
 from ._execution import StepExecutor
-from ._protocol import Neighbor, ReceivedMessage, Request, StepFunction
+from ._protocol import Input, Neighbor, ReceivedMessage, Request, StepFunction
 
 __all__ = ["ImpureStepError", "assert_step_is_pure", "create_request"]
 
@@ -45,6 +45,7 @@ def create_request(
     params: Any = None,
     inbox: Iterable[ReceivedMessage] | None = None,
     totals: dict[str, int] | None = None,
+    inputs: Iterable[Input] = (),
 ) -> Request:
     """Return a request as a worker sends it. `inbox` or `totals` implies a `lookahead`."""
     request: Request = {
@@ -65,6 +66,8 @@ def create_request(
     if inbox is not None or totals is not None:
         request["inbox"] = sorted(inbox or (), key=lambda item: (item["step"], item["from"]))
         request["totals"] = _normalize_amounts(totals)
+    if due_inputs := sorted(inputs, key=lambda item: item["step"]):
+        request["inputs"] = due_inputs
     return request
 
 

@@ -88,6 +88,33 @@ def test_a_connected_client_streams_a_run_and_needs_partial_to_read_it(cluster, 
         assert [len(records) for records in steps] == [1, 0]
 
 
+def test_an_input_reaches_its_agent_once(cluster):
+    gate = threading.Event()
+
+    def step(request):
+        assert gate.wait(60)
+        return {"output": [item["body"] for item in request.get("inputs", [])]}
+
+    run = cluster.submit(TOWN | {"max_skew": 1}, agents=AGENTS, step=step, run_id="played")
+    for _ in range(2):
+        assert run.send_input("ada", -(2**70), step=2, request_id=5) == 2
+    assert run.send_input(None, {"say": "--é"}, step=3) == 3
+    unnamed_step = run.send_input("bo")
+    with pytest.raises(outstep.InputError, match="4096"):
+        run.send_input("ada", "x" * 5000)
+    with pytest.raises(outstep.OutstepError, match="nobody"):
+        run.send_input("nobody", 1)
+    gate.set()
+    cluster.wait([run])
+    frame = cluster.read_frame([run], steps="1:").set_index(["id", "step"])["output"]
+    assert {key: bodies for key, bodies in frame.items() if bodies} == {
+        ("ada", 2): [-(2**70)],
+        ("ada", 3): [{"say": "--é"}],
+        ("bo", unnamed_step): [None],
+        ("bo", 3): [{"say": "--é"}],
+    }
+
+
 def test_errors_name_their_cause(cluster):
     with pytest.raises(outstep.InputError, match=r"^agents:2: .*x"):
         cluster.submit(TOWN, agents=[AGENTS[0], AGENTS[1] | {"x": 9}], step=move_east)

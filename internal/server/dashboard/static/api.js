@@ -1,6 +1,6 @@
 // Requests to the server that served the page.
 
-import { acceptChallenge, buildAuthorization, hasToken, maxChallengeCount } from "./credentials.js";
+import { acceptChallenge, buildReadHeaders, hasToken, maxChallengeCount } from "./credentials.js";
 
 const requestTimeoutMilliseconds = 15_000;
 
@@ -19,13 +19,14 @@ export function resetClusterID() {
   clusterId = null;
 }
 
-async function sendRequest(path, authorization) {
+async function sendRequest(path, options, credentials) {
   const response = await fetch(`v1/${path}`, {
+    ...options,
     // Outstep-Dashboard makes outstep run keep its servers up until this page has read the final status.
     headers: {
       "Outstep-Dashboard": "1",
       ...(clusterId && { "Outstep-Cluster": clusterId }),
-      ...(authorization && { Authorization: authorization }),
+      ...credentials,
     },
     signal: AbortSignal.timeout(requestTimeoutMilliseconds),
   });
@@ -38,19 +39,19 @@ async function sendRequest(path, authorization) {
 }
 
 /** Returns a response body. A failure is thrown as an Error that has the API's error code, or "unreachable". */
-export async function fetchText(path) {
-  let authorization = await buildAuthorization();
+export async function fetchText(path, options = {}, buildCredentials = buildReadHeaders) {
+  let credentials = await buildCredentials();
   let response, body;
   try {
-    ({ response, body } = await sendRequest(path, authorization));
+    ({ response, body } = await sendRequest(path, options, credentials));
     // Behind a proxy, each attempt can reach a server whose challenge is new.
     for (let retryCount = 0; response.status === 401 && retryCount < maxChallengeCount; retryCount++) {
-      const renewed = await buildAuthorization();
-      if (renewed === authorization) {
+      const renewed = await buildCredentials();
+      if (renewed.Authorization === credentials.Authorization) {
         break;
       }
-      authorization = renewed;
-      ({ response, body } = await sendRequest(path, authorization));
+      credentials = renewed;
+      ({ response, body } = await sendRequest(path, options, credentials));
     }
   } catch (cause) {
     throw createUnreachableError(cause);
@@ -65,7 +66,7 @@ export async function fetchText(path) {
       `${location.host} now serves another cluster; reload the page to see it` :
       `${location.host} cannot reach the rest of the cluster, or is overloaded`,
     unauthenticated: hasToken() ? "The server refused this token" :
-      authorization ? "The server has restarted, and this page has not kept the token" : "",
+      credentials.Authorization ? "The server has restarted, and this page has not kept the token" : "",
   };
   throw Object.assign(new Error(messages[code] ?? message, { cause: message }), { code });
 }

@@ -63,10 +63,18 @@ export function acceptChallenge(header) {
   }
 }
 
-async function signChallenge(challenge) {
-  const [secret, message] = [token, `dashboard ${challenge}`].map((text) => new TextEncoder().encode(text));
-  const key = await crypto.subtle.importKey("raw", secret, { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
-  return btoa(String.fromCharCode(...new Uint8Array(await crypto.subtle.sign("HMAC", key, message))));
+function encodeBase64(buffer) {
+  return btoa(String.fromCharCode(...new Uint8Array(buffer)));
+}
+
+/** Returns an Authorization header with a signature of formatMessage(challenge) for each challenge. */
+async function signChallenges(formatMessage) {
+  const encoder = new TextEncoder();
+  const key = await crypto.subtle.importKey("raw", encoder.encode(token), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const signatures = await Promise.all(challenges.toSorted().map(async (challenge) =>
+    encodeBase64(await crypto.subtle.sign("HMAC", key, encoder.encode(formatMessage(challenge))))));
+  const id = token.match(/^outstep_([0-9a-f]{16})_/)?.[1]; // of a token from outstep token create
+  return `Outstep-Signature ${id ? `${id}:` : ""}${signatures.join(",")}`;
 }
 
 /** Returns the Authorization header, or null. It also saves what the next page load needs to build it. */
@@ -76,9 +84,24 @@ export async function buildAuthorization() {
     return `Bearer ${token}`;
   }
   if (token && challenges) {
-    const signatures = await Promise.all(challenges.toSorted().map(signChallenge));
-    const id = token.match(/^outstep_([0-9a-f]{16})_/)?.[1]; // of a token from outstep token create
-    sessionStorage.setItem("authorization", `Outstep-Signature ${id ? `${id}:` : ""}${signatures.join(",")}`);
+    sessionStorage.setItem("authorization", await signChallenges((challenge) => `dashboard ${challenge}`));
   }
   return sessionStorage.getItem("authorization");
+}
+
+export async function buildReadHeaders() {
+  const authorization = await buildAuthorization();
+  return authorization ? { Authorization: authorization } : {};
+}
+
+/** Returns the headers of a new input. A signature then permits only that request, whose repetition adds nothing. */
+export async function buildInputHeaders(path, body) {
+  if (!token || !challenges) {
+    return buildReadHeaders();
+  }
+  const digest = encodeBase64(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(body)));
+  return {
+    Authorization: await signChallenges((challenge) => `input ${challenge} /v1/${path} ${digest}`),
+    "Outstep-Body-Digest": digest,
+  };
 }

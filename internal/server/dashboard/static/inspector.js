@@ -3,6 +3,7 @@
 import { coalesceCalls, createLatestCache, fetchJSON, fetchText, formatAgentPath } from "./api.js";
 import { createElement, createText, getElement, hasTextSelection, updateChildren } from "./dom.js";
 import { decodeEscapes, formatAgentID, formatCount, splitRecord } from "./format.js";
+import { InputPanel } from "./inputs.js";
 import { OutputList } from "./outputs.js";
 import { createAgentButton, createStepRow, isActive } from "./panels.js";
 import { view } from "./view.js";
@@ -23,6 +24,7 @@ export class Inspector {
   // The result of the latest successful #loadDetails, or null.
   #details = null;
   #outputs = new OutputList();
+  #inputs = new InputPanel();
   #recordCache = createLatestCache();
   #neighborCache = createLatestCache();
   #renderedID = null;
@@ -102,10 +104,11 @@ export class Inspector {
       // The rest is still worth showing while no coordinator answers.
       isLatest && isActive(run) && run.activity && fetchJSON(formatAgentPath(run, agent, "blockers")).catch(() => null),
       this.#outputs.loadEntries(run, agent, isSaved ? step : run.min_step, isLatest && isActive(run) ? step : run.max_step),
+      this.#inputs.loadInputs(run),
     ];
     await Promise.allSettled(requests); // None may overlap those of the next call.
-    const [record, neighborhood, explanation] = await Promise.all(requests);
-    return { ...agent, ids, rules, step, isLatest, record, neighbors: [], ...neighborhood, chain: explanation?.chain };
+    const [record, neighborhood, explanation, , inputs] = await Promise.all(requests);
+    return { ...agent, ids, rules, step, isLatest, record, inputs, neighbors: [], ...neighborhood, chain: explanation?.chain };
   }
 
   /** A frame that mixes steps cannot tell who met whom, so this reads the positions at the agent's own step. */
@@ -144,6 +147,7 @@ export class Inspector {
       record ? `step ${formatCount(step)} at (${record.x}, ${record.y})` : `has not reached step ${formatCount(step)}`,
       this.#outputs.findEntry(step)?.idle && " · idle", record?.error && " · skipped", record?.removed && " · removed");
     this.#outputs.renderEntries(this.#run, step, isLatest);
+    this.#inputs.renderInputs(this.#run, id, this.#details.inputs);
     // The list shrinks only for another agent, so that what is below it does not move at every step.
     const { classList } = getElement("neighbors");
     classList.toggle("crowd", neighbors.length > maxSparseNeighborCount || !isNewAgent && classList.contains("crowd"));

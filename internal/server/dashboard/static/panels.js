@@ -69,7 +69,8 @@ export function renderRun(run, condition, isCurrent, throughput) {
     `${formatCount(run.saved_steps)}${hasBirths(run) ? "" : ` of ${formatCount(totalSteps)}`} steps saved (${formatPercent(fraction)})` +
     (run.idle_steps > 0 ? `, ${formatPercent(run.idle_steps / run.saved_steps)} of them idle` : "") +
     (run.reused_steps > 0 ? `, ${formatCount(run.reused_steps)} reused` : "") +
-    (run.skipped_steps > 0 ? `, ${formatCount(run.skipped_steps)} skipped` : "") + describeCachedShare(run.usage));
+    (run.skipped_steps > 0 ? `, ${formatCount(run.skipped_steps)} skipped` : "") +
+    (run.input_count > 0 ? `, ${formatQuantity(run.input_count, "input")}` : "") + describeCachedShare(run.usage));
   updateChildren("run-error", ...listNotices(run, condition).map((notice) => createElement("p", {}, escapeControlCharacters(notice))));
   renderFigures(run, activity, condition === "running" || condition === "stalled" ? throughput : null);
   const steps = activity?.blocking_steps ?? [];
@@ -134,7 +135,10 @@ export function createAgentButton(id, key) {
 }
 
 // The causes nearby and max_skew are what the phases blocked and throttled normally mean.
-const causeLabels = { followed: " by an agent that it follows", traveler: " by a traveler", lookahead: " by lookahead" };
+const causeLabels = {
+  followed: " by an agent that it follows", traveler: " by a traveler", lookahead: " by lookahead",
+  min_step_duration: " by min_step_duration",
+};
 
 // When the first attempt at each recently shown step began, as Date.now(), from the least recently shown.
 const startTimes = new Map();
