@@ -93,6 +93,6 @@ that lost a log, so a shard that asks for it after crashes or moves fails the se
 The majority rule masked three planted bugs. Waiting for a silent server now needs an old copy to matter, and the fault test of it also
 removes the rule. A recovery that trusts a stale route is corrected by the next command, so a unit test catches it instead.
 
-Half of those seeds now start one of the servers on an older copy instead. 600 seeds with 2,336 outages passed, and the third seed catches a copy
+Half of those seeds now start one of the servers on an older copy instead. 2,000 seeds with 7,869 outages passed, and the third seed catches a copy
 that counts as an original. One of 300 membership seeds stalled, because the simulated operator took an emptied member without a replica for
-repaired, and withheld the command.
+repaired, and withheld the command. 500 further ones passed after that was corrected.
