@@ -91,7 +91,7 @@ fault-binaries:
 	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -run TestBinariesBuild -timeout 0
 
 simulate:
-	OUTSTEP_LONG_TESTS=1 go test ./test/simulation -run $(SEED_TESTS) -timeout 0 -keep-going \
+	OUTSTEP_LONG_TESTS=1 go test -C test/simulation -run $(SEED_TESTS) -timeout 0 -keep-going \
 		-seed-count $(SEED_COUNT) -idle-seed-count $(SEED_COUNT) -membership-seed-count $(SEED_COUNT) \
 		-region-seed-count $(SEED_COUNT) -disk-seed-count $(SEED_COUNT) -remote-seed-count $(SEED_COUNT) \
 		-volume-seed-count $(SEED_COUNT) -path-seed-count 200 -report-seed-count 200 -skip-seed-count 100 \

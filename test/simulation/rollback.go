@@ -164,6 +164,9 @@ func (s *Simulation) rollBackOneShard(target *server) bool {
 		return false
 	}
 	source, shard := s.drawSnapshot(), s.random.IntN(s.shardCount)
+	if shard > 0 && s.drawBool(0.5) {
+		source = s.takeSnapshot() // Only a shard that has lost no reported step is reopened, which is otherwise rare.
+	}
 	if s.hasMembershipChanges && !s.mayRestoreUnderCurrentMap(source, shard) {
 		return false
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"runtime"
@@ -117,7 +118,7 @@ func TestSeedsWithRemoteEffects(t *testing.T) {
 // runSeeds requires that 200 or more seeds reach all of faults and expectedEvents.
 func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEvents []string) {
 	var mutex sync.Mutex
-	counts := map[string]int{}
+	counts, seedCounts := map[string]int{}, map[string]int{}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed < first+seedCount && (*keepGoing || !t.Failed()); seed++ {
@@ -130,6 +131,7 @@ func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEve
 			defer mutex.Unlock()
 			for name, count := range result.Counts {
 				counts[name] += count
+				seedCounts[name] += min(count, 1)
 			}
 			return nil
 		})
@@ -139,10 +141,19 @@ func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEve
 	if seedCount >= 200 && !t.Failed() {
 		for _, name := range expectedEvents {
 			require.Positive(t, counts[name], "no seed reached the event %q", name)
+			reportRareEvent(t, name, seedCounts[name])
 		}
 		for _, fault := range faults {
 			require.Positive(t, counts[fault.name], "no seed injected the fault %q", fault.name)
+			reportRareEvent(t, fault.name, seedCounts[fault.name])
 		}
+	}
+}
+
+// reportRareEvent names a required event that no seed may reach after the next change of the product.
+func reportRareEvent(t *testing.T, name string, seedCount int) {
+	if seedCount < 6 {
+		fmt.Printf("NOTICE: %s: only %d seeds reached %q\n", t.Name(), seedCount, name)
 	}
 }
 
