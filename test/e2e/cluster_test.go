@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"path/filepath"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -26,9 +26,16 @@ type cluster struct {
 	isShared     bool
 }
 
+type sharedCluster struct {
+	cluster
+	startOnce sync.Once
+	// testName is that of the test that has reserved the cluster, or "". sharedClustersMutex guards it.
+	testName string
+}
+
 var (
 	sharedClustersMutex sync.Mutex
-	sharedClusters      = map[int]*cluster{} // by shard count
+	sharedClusters      = map[int][]*sharedCluster{} // by shard count
 	runCount            atomic.Int64
 )
 
@@ -41,27 +48,52 @@ func startCluster(t *testing.T, config localcluster.Config) *cluster {
 	return &cluster{Cluster: started}
 }
 
-// getSharedCluster returns a cluster for tests that stop no process and need few slots.
+// getSharedCluster returns a cluster for tests that stop no process and need few slots. With -short, as under the race
+// detector, tests take turns on a cluster: there, one test's heavy request can delay all others beyond their timeouts.
 func getSharedCluster(t *testing.T, shardCount int) *cluster {
-	sharedClustersMutex.Lock()
-	defer sharedClustersMutex.Unlock()
-	if sharedClusters[shardCount] == nil {
-		started, err := localcluster.Start(context.Background(), localcluster.Config{
-			Directory: filepath.Join(sharedDirectory, fmt.Sprint("shards-", shardCount)), ShardCount: shardCount,
-			WorkerCount: 2, SlotCount: 64,
+	shared := reserveSharedCluster(t, shardCount)
+	shared.startOnce.Do(func() {
+		directory, err := os.MkdirTemp(sharedDirectory, "cluster")
+		require.NoError(t, err)
+		shared.Cluster, err = localcluster.Start(context.Background(), localcluster.Config{
+			Directory: directory, ShardCount: shardCount, WorkerCount: 2, SlotCount: 64,
 		})
 		require.NoError(t, err)
-		sharedClusters[shardCount] = &cluster{Cluster: started, isShared: true}
-		for _, server := range started.Servers { // A test's first request may be one that is not retried.
+		for _, server := range shared.Servers { // A test's first request may be one that is not retried.
 			waitUntil(t, server.Name+" is ready", func() bool {
 				status, _ := fetchURL(t, http.DefaultTransport, "http://"+server.Address+"/readyz", nil)
 				return status == http.StatusOK
 			})
 		}
-	}
-	shared := sharedClusters[shardCount]
+	})
+	require.NotNil(t, shared.Cluster, "the shared cluster did not start")
 	forbidRestarts(t, slices.Concat(shared.Servers, shared.Workers))
-	return shared
+	return &shared.cluster
+}
+
+// reserveSharedCluster prefers the cluster that t or its parent test has. The result may not have started.
+func reserveSharedCluster(t *testing.T, shardCount int) *sharedCluster {
+	sharedClustersMutex.Lock()
+	defer sharedClustersMutex.Unlock()
+	var free *sharedCluster
+	for _, shared := range sharedClusters[shardCount] {
+		if !testing.Short() || strings.HasPrefix(t.Name()+"/", shared.testName+"/") {
+			return shared
+		} else if shared.testName == "" {
+			free = shared
+		}
+	}
+	if free == nil {
+		free = &sharedCluster{cluster: cluster{isShared: true}}
+		sharedClusters[shardCount] = append(sharedClusters[shardCount], free)
+	}
+	free.testName = t.Name()
+	t.Cleanup(func() {
+		sharedClustersMutex.Lock()
+		defer sharedClustersMutex.Unlock()
+		free.testName = ""
+	})
+	return free
 }
 
 // startClusterForLargeRecords is for a test that would delay the requests of others on a shared cluster.
@@ -80,8 +112,12 @@ func forbidRestarts(t *testing.T, processes []*localcluster.Process) {
 }
 
 func stopSharedClusters() {
-	for _, shared := range sharedClusters {
-		shared.Kill()
+	for _, clusters := range sharedClusters {
+		for _, shared := range clusters {
+			if shared.Cluster != nil {
+				shared.Kill()
+			}
+		}
 	}
 }
 
