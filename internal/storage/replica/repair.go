@@ -20,8 +20,7 @@ const (
 	damagePollInterval = 100 * time.Millisecond
 	// logTruncationDelay lets the followers receive the entries of a damaged segment, or they would need a checkpoint.
 	logTruncationDelay = time.Second
-	// After a failed repair, the next one waits for a backoff plus retryDelayFactor times the duration of the failed
-	// one, during which the replica may have applied nothing.
+	// After a failed repair, the next one waits for a backoff plus computeApplyTime.
 	minRepairDelay, maxRepairDelay = 200 * time.Millisecond, 5 * time.Second
 	retryDelayFactor               = 4
 	// After maxRepairAttempts failures despite an intact peer, its checkpoint replaces the whole state machine.
@@ -120,7 +119,7 @@ func (r *repairer[M]) repairStateMachine(ctx context.Context) {
 	if current.state.GetDamage() == nil || startTime.Before(r.retryAt) || r.repairFiles(ctx, current) {
 		return
 	}
-	r.retryAt = time.Now().Add(r.backoff.TakeDelay() + retryDelayFactor*time.Since(startTime))
+	r.retryAt = time.Now().Add(r.backoff.TakeDelay() + computeApplyTime(time.Since(startTime)))
 	r.failureCount++
 	_, hasIntactSource := r.listRepairSources()
 	if r.isBeyondRepair.Store(!hasIntactSource && r.view.Load().IsServing); !hasIntactSource {
@@ -128,6 +127,12 @@ func (r *repairer[M]) repairStateMachine(ctx context.Context) {
 	} else if damage := current.state.GetDamage(); damage != nil && r.failureCount >= maxRepairAttempts {
 		current.state.Halt(damage)
 	}
+}
+
+// computeApplyTime returns the time for which a replica applies entries after a failed repair, during which it may have
+// applied none. A long repair gets about half of the time, so that one slow attempt does not postpone the next by much.
+func computeApplyTime(repairDuration time.Duration) time.Duration {
+	return min(retryDelayFactor*repairDuration, repairDuration+maxRepairDelay/2)
 }
 
 // reportLoss has no effect if a checkpoint has replaced the halted state machine meanwhile.

@@ -317,3 +317,8 @@ func TestRepair_ReducingTheReplicaCountKeepsTheOnlyIntactCopies(t *testing.T) {
 	c.stop(4, 5)
 	c.requireIntact()
 }
+
+func TestRepair_OneSlowAttemptPostponesTheNextOnlyByAboutItsDuration(t *testing.T) {
+	require.Equal(t, 400*time.Millisecond, computeApplyTime(100*time.Millisecond))
+	require.InEpsilon(t, time.Minute, computeApplyTime(time.Minute), 0.05)
+}
