@@ -36,6 +36,7 @@ type coordinatorDriver struct {
 	maxClockSum int64
 
 	unappliedCommandCount int
+	proposedInputs        []*pb.PutInputs
 
 	lastID     uint64
 	sessions   []*session
@@ -170,7 +171,9 @@ func (c *coordinatorDriver) setTimer(deadline time.Duration) {
 }
 
 func (c *coordinatorDriver) executeOutput(output *coordinator.Output) {
+	c.observeInputProposals(output)
 	c.sendToSessions(output)
+	c.visibleProposals = nil
 	for range output.RevokedRuns {
 		c.counts[reloadEvent]++
 	}
@@ -255,6 +258,11 @@ func (c *coordinatorDriver) performOperation(
 		})
 	case coordinator.Load:
 		return c.loadRun(operation, &result, endOperation)
+	case coordinator.ReadInputs:
+		return c.readInputs(operation.InputsRequest, func(list *pb.ExternalInputList, err error) {
+			result.Inputs = list
+			endOperation(err)
+		})
 	}
 	return c.callReplica(c.drawReplica(operation.Shard), func(r *replica, respond func(error)) {
 		r.requestRead(func(err error) {

@@ -24,7 +24,9 @@ type derivation struct {
 	savedCounts  []int
 	paramChanges []*pb.ParamChange
 	// mailboxes is indexed by agent. An element is nil until it is needed.
-	mailboxes []*mailbox
+	mailboxes   []*mailbox
+	inputs      []*pb.ExternalInput
+	inputQueues map[world.AgentIndex]*inputQueue
 }
 
 // stepKind says whether a step is idle, and if not, why. Each is also a key of Result.Counts.
@@ -42,6 +44,7 @@ const (
 func (s *Simulation) deriveHistory(t *town, lastStep world.Step) *derivation {
 	d := &derivation{town: t, rules: t.spec.GetRules(), firstStep: s.firstStep, messageDelay: s.getMessageDelay()}
 	d.mailboxes = make([]*mailbox, len(t.ids))
+	d.inputs, d.inputQueues = s.listInputs(t), map[world.AgentIndex]*inputQueue{}
 	d.paramChanges = s.history[0].catalog[t.uid].GetSpec().GetParamChanges()
 	for agent := range world.AgentIndex(len(t.ids)) {
 		saved := s.history.getRecords(t.uid, agent)
@@ -65,7 +68,7 @@ func (state *agentState) deriveNext() *agentState {
 		AgentStep: world.AgentStep{Agent: state.Agent, Step: state.Step + 1}, Position: state.Position,
 		ID: state.ID, Public: state.Public, Private: state.Private, IdleStepCount: 1,
 		Attributes: state.Attributes, InboxBacklog: state.InboxBacklog,
-		Idle: period.encode(),
+		Idle: period.encode(), Inputs: state.Inputs,
 	}}
 	if index := int(state.Step - period.sourceStep); index < len(period.path) {
 		next.Position = period.path[index]
@@ -81,6 +84,8 @@ func (d *derivation) classifyStep(step world.AgentStep) stepKind {
 		return ordinaryStep
 	case period.wake != world.WakeNever && len(d.listDueMessages(step)) > 0:
 		return messageWake
+	case period.wake != world.WakeNever && len(d.listDueInputs(step)) > 0:
+		return inputWake
 	case period.wake != world.WakeOnChange || step.Step == d.firstStep+1:
 		return idleStep
 	}
@@ -148,6 +153,8 @@ func (d *derivation) buildRequest(step world.AgentStep) *world.Request {
 	}
 	request := &world.Request{Run: d.town.name, Step: step.Step, Agent: agents[0], Neighbors: agents[1:]}
 	d.addRemoteInput(request, step)
+	due := d.listDueInputs(step)
+	request.Inputs = due[:min(len(due), world.MaxDueInputCount)]
 	return request
 }
 

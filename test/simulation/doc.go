@@ -22,6 +22,7 @@
 //	9,000,000,000  missing keys, to the corrupt stores         MissingKeys         -disk-seed-count
 //	10,000,000,000 births and removals, to most kinds          WithBirths          -birth-seed-count
 //	12,000,000,000 a short message_delay and guesses           WithGuesses         -guess-seed-count
+//	13,000,000,000 external inputs and changing limits         WithInputs          -input-seed-count
 //
 // A seed with remote effects draws some of: rooms, follows, a lookahead, messages, overflowing inboxes, counters,
 // fast paths and resubmitted param_changes. Its runs may begin with the periods, messages and totals of a fork.
@@ -52,6 +53,8 @@
 //   - A record's input is the saved history, the skew limit holds, and every completed run equals lockstep.
 //   - Every request has the neighbors, inbox, totals and params of that history, so each message is delivered once.
 //     No step gets other params once it has been sent.
+//   - An input is accepted for the lowest step that no call has, is listed once, and reaches the right call.
+//     A step begins within the current max_skew and min_step_duration.
 //   - The saved catalog entry accounts for the service version of each record, and accepts one only after a pause.
 //   - No call starts after a pause or cancel is saved, above a pause step, or for an idle step.
 //   - No successful call is repeated. Reported calls cover the billed ones, which never exceed the budget.

@@ -39,6 +39,8 @@ type shardRun struct {
 	records                               [][]*agentState
 	firstStep                             world.Step
 	generation, reopeningNumber, openTerm uint64
+	// inputs is replaced, never modified.
+	inputs []*pb.ExternalInput
 }
 
 // agentState is a resolved record of one step, with the period that the model declared in or before it, or nil.
@@ -201,6 +203,8 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 		s.checkVersionChange(h.catalog[world.RunUID(kind.PutRun.Uid)], kind.PutRun)
 		h.catalog[world.RunUID(kind.PutRun.Uid)] = kind.PutRun
 		s.checkCatalogEntry(kind.PutRun)
+	case *pb.Command_PutInputs:
+		s.applyInputs(kind.PutInputs)
 	case *pb.Command_PutRoster:
 		s.observeRoster(kind.PutRoster)
 	case *pb.Command_PutClusterMap:
@@ -250,6 +254,7 @@ func (s *Simulation) appendRecords(run *shardRun, batch *pb.RecordBatch, onSaved
 				state.period = previous.period
 				state.Public.Bytes = (*saved)[state.Public.Step].Public.Bytes
 				state.Attributes, state.InboxBacklog = previous.Attributes, previous.InboxBacklog
+				state.Inputs = previous.Inputs
 			} else {
 				state.period = answer.period
 				if answer.private != nil {

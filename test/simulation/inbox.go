@@ -38,7 +38,7 @@ func (t *task) copyRemoteInput() {
 }
 
 func (t *task) computeRecheckDigest() uint64 {
-	return world.ComputeRecheckDigest(t.requestDigest, t.inboxBacklog)
+	return t.receipt.ExtendDigest(world.ComputeRecheckDigest(t.requestDigest, t.inboxBacklog))
 }
 
 // fetchMessages reads the next shard from any of its replicas, since each must refuse steps that it lacks.

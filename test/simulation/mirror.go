@@ -139,7 +139,9 @@ func (c *coordinatorDriver) loadRun(
 		feeder = c.startFeeder(operation.Run, operation.Mirror, c.drawLeader)
 	}
 	feeder.generation, feeder.onEnd = operation.Mirror.Generation, func(err error) {
-		if err == nil {
+		if err == nil && c.readMirrorInputs(feeder, operation) {
+			return
+		} else if err == nil {
 			result.Mirror, err = feeder.mirror, feeder.mirror.Finish(operation)
 		}
 		if err == nil && len(c.listUnsavedFastMoves(c.getTown(operation.Run), c.lookahead-1)) > 0 {

@@ -73,7 +73,7 @@ func (s *Simulation) drawRecord(t *task) *world.Record {
 	record := &world.Record{
 		AgentStep: t.AgentStep, Position: previous.Position, Output: value.Bytes, InputDigest: t.requestDigest,
 		Public:  world.Value{Step: t.State.Public.Step, Bytes: previous.Public},
-		Private: world.Value{Step: t.Private.Step},
+		Private: world.Value{Step: t.Private.Step}, Inputs: t.receipt,
 	}
 	record.Position = s.drawMove(previous.Position, rules)
 	if s.drawBool(s.changeRate) {

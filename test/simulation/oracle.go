@@ -80,6 +80,9 @@ func (s *Simulation) checkTask(task *coordinator.Task) *world.Request {
 	} else if !task.IsReplay {
 		s.checkCertainty(t, task.Step, 0)
 	}
+	if s.hasInputs {
+		s.checkTaskLimits(t, task, step.Agent)
+	}
 	derived := s.deriveHistory(t, task.Step-1)
 	if state := getState(derived.records[step.Agent], step.Step-1); state == nil || state.IsRemoved {
 		fail("call outside a life: step %d of agent %q of run %d was dispatched", step.Step, t.ids[step.Agent], t.uid)
@@ -139,6 +142,7 @@ func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, saved *a
 func (s *Simulation) getLockstepConfig(t *town) lockstep.Config {
 	config := lockstep.NewConfig(t.name, s.history[0].catalog[t.uid].Spec)
 	config.Concurrency, config.CarriedMessages = 1, t.carriedMessages
+	config.Inputs = s.convertInputs(t)
 	return config
 }
 
@@ -184,6 +188,9 @@ func (s *Simulation) checkFinalState(t *town) {
 		if s.hasRemoteEffects {
 			s.countRemoteEvents(derived, saved)
 		}
+	}
+	if s.hasInputs {
+		s.checkFinalInputs(derived)
 	}
 	if s.hasBirths {
 		s.checkFinalPopulation(t, lastStep)

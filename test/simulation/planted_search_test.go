@@ -191,6 +191,8 @@ func runSeedForBug(bugName string, index uint64) (Result, error) {
 		return Run(firstMissingKeySeed+index, nil)
 	case "remote":
 		return Run(firstRemoteSeed+index, nil)
+	case "inputs":
+		return Run(firstInputSeed+index, nil)
 	case "births":
 		return Run(firstBirthSeed+index, nil)
 	case "guesses":

@@ -7,7 +7,7 @@ import "slices"
 type plantedBug struct{ name, file, original, replacement, violation string }
 
 var plantedBugs = slices.Concat(
-	plantedCoreBugs, plantedRemoteBugs, plantedVersionBugs, plantedBirthBugs, plantedGuessBugs)
+	plantedCoreBugs, plantedRemoteBugs, plantedVersionBugs, plantedBirthBugs, plantedGuessBugs, plantedInputBugs)
 
 var plantedCoreBugs = []plantedBug{
 	{

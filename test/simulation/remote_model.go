@@ -161,6 +161,8 @@ func (s *Simulation) drawWake(step world.AgentStep) world.Wake {
 	switch {
 	case s.drawBool(s.neverWakeRate):
 		return world.WakeNever
+	case s.hasInputs && s.drawBool(0.3):
+		return world.WakeOnMessage
 	case s.lookahead == 0:
 		return world.WakeOnChange
 	case step.Agent == floodRecipient && s.isFloodStep(step.Step) || s.drawBool(s.travelRate/2):

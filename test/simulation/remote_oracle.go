@@ -36,6 +36,8 @@ func (t *task) checkRequest() {
 		return
 	case !slices.EqualFunc(actual.Inbox, expected.Inbox, isEqualMessage):
 		name = "wrong inbox"
+	case !areEqualInputs(actual.Inputs, expected.Inputs):
+		name = "wrong external inputs"
 	case !bytes.Equal(actual.Totals, expected.Totals):
 		name = "wrong totals"
 	case actual.Params != expected.Params:

@@ -36,6 +36,7 @@ type Simulation struct {
 	regionSettings
 	remoteSettings
 	birthSettings
+	inputSettings
 	callLog
 
 	logger                        *slog.Logger
@@ -86,6 +87,9 @@ func Run(seed uint64, log io.Writer) (Result, error) {
 }
 
 func (s *Simulation) injectSeedFaults() {
+	if s.hasInputs {
+		s.startInputClients()
+	}
 	if s.hasRemoteEffects {
 		s.injectRemoteFaults()
 	}
@@ -146,6 +150,9 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		}
 		options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}
 		s.logger = slog.New(slog.NewTextHandler(log, options))
+	}
+	if s.hasInputs = seed >= firstInputSeed; s.hasInputs {
+		seed = getInputBaseSeed(seed)
 	}
 	if s.hasMessageDelay = seed >= firstGuessSeed; s.hasMessageDelay {
 		seed = getGuessBaseSeed(seed)

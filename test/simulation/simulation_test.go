@@ -48,7 +48,7 @@ func lowerDefaultSeedCounts() {
 	quickCounts := map[string]string{
 		"seed-count": "5", "idle-seed-count": "5", "membership-seed-count": "2", "region-seed-count": "2",
 		"disk-seed-count": "2", "last-step-seed-count": "1", "repeated-seed-count": "1", "scenario-seed-count": "1",
-		"volume-seed-count": "4", "birth-seed-count": "2", "guess-seed-count": "3",
+		"volume-seed-count": "4", "birth-seed-count": "2", "guess-seed-count": "3", "input-seed-count": "4",
 		"path-seed-count": "2", "remote-seed-count": "2", "report-seed-count": "2", "relay-seed-count": "1",
 	}
 	flag.Visit(func(given *flag.Flag) { delete(quickCounts, given.Name) })
@@ -172,7 +172,7 @@ func TestRun_IsDeterministic(t *testing.T) {
 	for offset := range *repeatedSeedCount {
 		for _, base := range []uint64{
 			0, firstIdleSeed, firstMembershipSeed, firstRegionSeed, firstDiskFaultSeed, firstCorruptionSeed,
-			firstRemoteSeed, firstMissingKeySeed, firstBirthSeed,
+			firstRemoteSeed, firstMissingKeySeed, firstBirthSeed, firstInputSeed,
 		} {
 			seed := base + *firstSeed + offset
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {

@@ -48,7 +48,7 @@ func (t *task) skipStep() {
 		AgentStep: t.AgentStep, Position: t.request.Agent.Position, InputDigest: t.requestDigest,
 		Public:  world.Value{Step: t.State.Public.Step, Bytes: t.request.Agent.Public},
 		Private: world.Value{Step: t.Private.Step}, Attributes: t.attributes, InboxBacklog: t.inboxBacklog,
-		Error: []byte(t.SkipError),
+		Error: []byte(t.SkipError), Inputs: t.receipt,
 	}
 	t.finishCall(pb.Outcome_OUTCOME_SUCCEEDED, world.AppendRecord(nil, record))
 }

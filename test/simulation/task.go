@@ -36,6 +36,7 @@ type task struct {
 	// attributes is the stored form of those in request.
 	attributes   world.Attributes
 	inboxBacklog world.MessageKey
+	receipt      world.InputReceipt
 	// expectedRequest is nil if the oracle does not check the request.
 	expectedRequest *world.Request
 	responder       *pb.Responder
@@ -104,7 +105,7 @@ func (t *task) copyValue(destination *[]byte, agent world.AgentIndex, value *wor
 func (t *task) loadInput() {
 	switch w := t.worker; {
 	case t.isReleased:
-	case len(t.missingValues) == 0 && t.inboxRead.remainingShardCount == 0:
+	case len(t.missingValues) == 0 && t.inboxRead.remainingShardCount == 0 && t.InputCursor == nil:
 		t.requestDigest = world.ComputeRequestDigest(&t.request)
 		t.checkRequest()
 		if t.Recheck {
@@ -115,6 +116,8 @@ func (t *task) loadInput() {
 		}
 	case !t.Recheck && w.now > t.assignTime+fetchTimeout:
 		w.table.FailLoad(t.handle, "no replica returned a value of the input")
+	case t.InputCursor != nil:
+		t.fetchInputs()
 	case len(t.missingValues) == 0:
 		t.fetchMessages()
 	default:

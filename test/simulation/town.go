@@ -35,6 +35,7 @@ type town struct {
 	isAtPauseStep bool
 	// wasVisible outlasts a rollback of the catalog.
 	wasVisible bool
+	townInputs
 }
 
 func (s *Simulation) getTown(uid world.RunUID) *town {
@@ -84,6 +85,9 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 	if s.hasBirths {
 		s.allowBirths(t)
 	}
+	if s.hasInputs {
+		s.drawScenarioInputs(t)
+	}
 	s.towns = append(s.towns, t)
 	return t
 }
@@ -108,5 +112,5 @@ func (t *town) buildStagingCommands(shard, shardCount int) []*pb.Command {
 		carried := &pb.StageAgents{Batch: &pb.RecordBatch{RunUid: uint64(t.uid)}, CarriedMessages: messages}
 		commands = append(commands, &pb.Command{Kind: &pb.Command_StageAgents{StageAgents: carried}})
 	}
-	return commands
+	return append(commands, t.listInputCommands(shard)...)
 }

@@ -60,6 +60,8 @@ type load struct {
 	operationIDs []OperationID
 	inherited    inheritedSteps
 	pace         stepPace
+	// highestTaskStep is the highest step that this load has sent.
+	highestTaskStep world.Step
 	// hasSettled is set by observeSettlement, and cleared when the run gets regions.
 	hasSettled bool
 	// hasNewProgress is set while the run is in Core.advancedRuns.

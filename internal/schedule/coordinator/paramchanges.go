@@ -35,6 +35,7 @@ func (core *Core) closeSentSteps(starts []dispatch.Start) {
 			run = core.runs[starts[index].Run]
 		}
 		run.highestSentStep = max(run.highestSentStep, starts[index].Step)
+		run.load.highestTaskStep = max(run.load.highestTaskStep, starts[index].Step)
 	}
 }
 

@@ -77,16 +77,15 @@ func (core *Core) updateStepCap(run *activeRun) {
 func (core *Core) advancePace(run *activeRun) world.Step {
 	load, duration := run.load, run.description.GetSpec().GetMinStepDuration().AsDuration()
 	pace, highestClock := &load.pace, load.board.GetHighestClock()
-	startedStep := max(highestClock, min(run.highestSentStep, highestClock+1))
+	startedStep := max(highestClock, load.highestTaskStep)
 	switch {
 	case duration == 0:
 		*pace = stepPace{}
 		return world.MaxStep
-	case !pace.isActive && startedStep == world.Step(load.spec.GetFirstStep()):
+	case !pace.isActive && max(highestClock, run.highestSentStep) == world.Step(load.spec.GetFirstStep()):
 		*pace = stepPace{allowedStep: startedStep + 1, isWaiting: true, isActive: true}
 	case !pace.isActive:
-		// After a load, startedStep is only a bound.
-		*pace = stepPace{allowedStep: highestClock, startTime: core.now, isActive: true}
+		*pace = stepPace{allowedStep: startedStep, startTime: core.now, isActive: true}
 	case pace.isWaiting && startedStep >= pace.allowedStep:
 		pace.startTime, pace.isWaiting = core.now, false
 	case !pace.isWaiting && core.now >= pace.startTime+duration:
