@@ -76,7 +76,7 @@ var plantedCoreBugs = []plantedBug{
 	},
 	{
 		"no pause barrier", "schedule/coordinator/barrier.go",
-		"core.barrierCallbacks = append(core.barrierCallbacks, callback)", "callback()", "late call",
+		"next.callbacks = append(next.callbacks, callback)", "_ = next; callback()", "late call",
 	},
 	{"no recheck", "worker/calltable/recheck.go", "requestDigest != call.requestDigest || ", "", "wrong input"},
 	{"no seal", "storage/store/fence.go", "fence.openTerm != term", "false", "wrong progress"},

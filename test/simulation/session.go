@@ -67,18 +67,17 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 			}
 		}
 		confirmedIDs, canceledIDs := receiver.selectCalls(output.Confirms), receiver.selectCalls(output.Cancels)
-		if len(tasks)+len(confirmedIDs)+len(canceledIDs)+len(output.EndedRuns) > 0 || output.Barrier != 0 {
+		endedUIDs, hasBarrier := receiver.selectRuns(output.EndedRuns), slices.Contains(output.BarrierSessions, receiver.id)
+		if len(tasks)+len(confirmedIDs)+len(canceledIDs)+len(endedUIDs) > 0 || hasBarrier {
 			controls := &pb.CoordinatorMessage{
-				ConfirmedCallIds: confirmedIDs, CanceledCallIds: canceledIDs, Barrier: output.Barrier,
+				ConfirmedCallIds: confirmedIDs, CanceledCallIds: canceledIDs, EndedRunUids: endedUIDs,
+				RevokedRunUids: receiver.selectRuns(output.RevokedRuns),
+			}
+			if hasBarrier {
+				controls.Barrier = output.Barrier
 			}
 			if len(tasks) > 0 {
 				controls.MessageIntervalMicroseconds = uint32(output.ReportInterval.Microseconds())
-			}
-			for _, uid := range output.EndedRuns {
-				controls.EndedRunUids = append(controls.EndedRunUids, uint64(uid))
-			}
-			for _, uid := range output.RevokedRuns {
-				controls.RevokedRunUids = append(controls.RevokedRunUids, uint64(uid))
 			}
 			receiver.coordinatorEnd.send(func() { receiver.worker.handleMessage(tasks, controls) })
 		}
@@ -92,6 +91,15 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 			c.endSession(receiver, false)
 		}
 	}
+}
+
+func (s *session) selectRuns(notices []coordinator.RunNotice) (uids []uint64) {
+	for _, notice := range notices {
+		if slices.Contains(notice.Sessions, s.id) {
+			uids = append(uids, uint64(notice.Run))
+		}
+	}
+	return uids
 }
 
 func (s *session) selectCalls(calls []coordinator.SessionCall) (ids []uint64) {

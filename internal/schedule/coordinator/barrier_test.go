@@ -58,11 +58,12 @@ func TestPauseEndsWithoutTheEchoOfAWorkerAndRepeatsNoneOfItsCalls(t *testing.T) 
 func TestBarrierEndsNoSessionWhileSlowWorkersKeepEchoingIt(t *testing.T) {
 	const workerCount = 5
 	f := newFixture(t)
+	f.roster = &pb.Roster{WorkerIds: []uint64{1, 2, 3, 4, 5}}
 	f.startCore()
+	f.requestState(paused)
 	for id := range uint64(workerCount) {
 		f.openSession(id + 1)
 	}
-	f.requestState(paused)
 	for id := range SessionID(workerCount) {
 		f.advanceTime(4 * time.Second)
 		require.Empty(t, f.sent.Replies)
@@ -70,4 +71,33 @@ func TestBarrierEndsNoSessionWhileSlowWorkersKeepEchoingIt(t *testing.T) {
 	}
 	require.NoError(t, f.takeReply().Err)
 	require.Empty(t, f.sent.EndedSessions)
+}
+
+func TestBarrierAndEndOfARunReachOnlyItsWorkers(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	f.openSession(1)
+	f.openSession(2)
+	f.core.Handle(f.now, StateRequested{Run: runUID, State: canceled})
+	output := f.core.Decide(f.now)
+	require.Equal(t, []SessionID{1}, output.BarrierSessions)
+	f.core.Handle(f.now, MessageReceived{1, &pb.WorkerMessage{Barrier: output.Barrier}})
+	require.Equal(t, []RunNotice{{runUID, []SessionID{1}}}, f.core.Decide(f.now).EndedRuns)
+}
+
+func TestWorkerWithoutAnEchoDelaysNoPauseOfAnotherRun(t *testing.T) {
+	cluster := newModelCluster(t, 2)
+	first := cluster.submitRun(1, func(*pb.Run) {})
+	cluster.runTicks(20)
+	second := cluster.submitRun(1, func(*pb.Run) {})
+	cluster.runTicks(20)
+	core, now := cluster.core, 40*tickDuration
+	core.Handle(now, StateRequested{Run: first.uid, State: paused})
+	core.Decide(now)
+	core.Handle(now, StateRequested{Run: second.uid, State: paused})
+	output := core.Decide(now)
+	require.Len(t, output.BarrierSessions, 1)
+	core.Handle(now, MessageReceived{output.BarrierSessions[0], &pb.WorkerMessage{Barrier: output.Barrier}})
+	require.Equal(t, running, core.catalog.Get(first.uid).GetState())
+	require.Equal(t, paused, core.catalog.Get(second.uid).GetState())
 }

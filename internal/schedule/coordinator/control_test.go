@@ -113,9 +113,10 @@ func TestAbandonedRequestDoesNotTakeEffectAfterItsWait(t *testing.T) {
 			state = running
 		}
 		f.entry.State, f.entry.Spec.Model.PredictionBudget = state, 1
+		f.roster = &pb.Roster{WorkerIds: []uint64{1}}
 		finishLoad := f.startSlowLoad()
-		f.openSession(1)
 		f.handleEvents(event)
+		f.openSession(1)
 		require.Empty(t, f.sent.Replies, name)
 		f.handleEvents(RequestAbandoned{})
 		finishLoad()
@@ -153,12 +154,14 @@ func TestBudgetPauseIsDecidedAgainAfterAResubmission(t *testing.T) {
 		f.shards[0].clock, f.shards[1].clock = 1, 1
 		f.roster = &pb.Roster{WorkerIds: []uint64{1}}
 		f.startCore()
+		f.openSession(2)
+		f.handleEvents(SessionClosed{Session: 2}) // The barrier waits for that worker.
 		f.openSession(1)
 		require.NotZero(t, f.sent.Barrier)
 		f.handleEvents(newBudgetUpdate(budget, f.newCondition(1)))
 		require.Equal(t, running, f.takeReply().Run.State)
-		f.echoBarrier(1)
-		f.echoBarrier(1)
+		f.openSession(2)
+		f.echoBarrier(2)
 		require.Equal(t, expected, f.entry.State)
 	}
 }

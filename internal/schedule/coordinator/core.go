@@ -104,6 +104,7 @@ func New(config Config) *Core {
 		controlState: controlState{initialVersion: config.Seed,
 			deletedRequestKeys: config.Roster.GetDeletedRequestKeys(), admittedCounts: map[string]uint64{}},
 		rosterState: newRosterState(config.Roster), ledgerState: newLedgerState(config.Roster),
+		barrierState: barrierState{pendingBarriers: map[dispatch.WorkerID]*workerBarriers{}},
 		sessionState: newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}
 	core.dispatcher.Executor, core.dispatcher.ReportPolicy = config.Execution.Executor, config.ReportPolicy
@@ -154,7 +155,7 @@ func (core *Core) Decide(now time.Duration) Output {
 	core.now, core.needsDecision = now, false
 	core.observeNewProgress()
 	core.expireAbsentWorkers()
-	core.expireBarrier()
+	core.expireBarriers()
 	core.updateReusableSteps()
 	core.resolveHeldResults()
 	core.updateRegions()
@@ -164,7 +165,7 @@ func (core *Core) Decide(now time.Duration) Output {
 	core.updateWatchedCaps()
 	core.answerInputRequests()
 	core.endDrainedSessions()
-	core.sendBarrier()
+	core.sendBarriers()
 	core.saveRoster()
 	output := core.output
 	core.output = Output{Tasks: output.Tasks[:0]}
@@ -181,7 +182,7 @@ func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
 	if len(core.absentWorkers) > 0 && (!ok || core.nextExpiry < deadline) {
 		deadline, ok = core.nextExpiry, true
 	}
-	if len(core.sentBarriers) > 0 && (!ok || core.barrierDeadline < deadline) {
+	if len(core.pendingBarriers) > 0 && (!ok || core.barrierDeadline < deadline) {
 		deadline, ok = core.barrierDeadline, true
 	}
 	return deadline, ok

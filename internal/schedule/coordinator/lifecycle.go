@@ -72,7 +72,7 @@ func (event StateRequested) applyTo(core *Core) {
 	case event.State != pb.RunState_RUN_STATE_RUNNING:
 		core.stopRun(request, event.State, run.countPendingStop(onDone))
 	case run != nil && run.pendingStopCount > 0: // That stop was decided first, so it must not be saved last.
-		core.afterBarrier(func() { core.resumeRun(request, event.AllowsModelChange, onDone) })
+		core.afterBarrier(run, func() { core.resumeRun(request, event.AllowsModelChange, onDone) })
 	default:
 		core.resumeRun(request, event.AllowsModelChange, onDone)
 	}
@@ -90,7 +90,7 @@ func (core *Core) afterCallsStop(uid world.RunUID, state pb.RunState, onDone fun
 		return
 	}
 	core.addHold(run, 1)
-	core.afterBarrier(func() {
+	core.afterBarrier(run, func() {
 		if core.needsTransition(uid, state, onDone) {
 			saveChange()
 		}

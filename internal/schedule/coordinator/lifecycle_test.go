@@ -17,11 +17,13 @@ const (
 	canceled  = pb.RunState_RUN_STATE_CANCELED
 )
 
-func TestPauseIsSavedOnlyAfterEveryWorkerHasPassedTheBarrier(t *testing.T) {
+func TestPauseIsSavedOnlyAfterEveryWorkerWithACallHasPassedTheBarrier(t *testing.T) {
 	f := newFixture(t)
+	f.roster = &pb.Roster{WorkerIds: []uint64{1, 2}}
 	f.startCore()
 	f.openSession(1)
 	f.openSession(2)
+	require.NotEqual(t, f.sent.Tasks[0].Session, f.sent.Tasks[1].Session)
 	f.requestState(paused)
 	f.echoBarrier(1)
 	require.Equal(t, running, f.entry.State)

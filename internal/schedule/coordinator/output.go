@@ -13,14 +13,15 @@ import (
 type Output struct {
 	Tasks []Task
 	// MaxSaveDelay and ReportInterval accompany Tasks.
-	MaxSaveDelay      time.Duration
-	ReportInterval    time.Duration
-	Confirms, Cancels []SessionCall
-	Extensions        []SessionCall
-	// These three go to every session. A Barrier of 0 is none, and accompanies no RevokedRuns.
-	EndedRuns, RevokedRuns []world.RunUID
-	Barrier                uint64
-	EndedSessions          []EndedSession
+	MaxSaveDelay           time.Duration
+	ReportInterval         time.Duration
+	Confirms, Cancels      []SessionCall
+	Extensions             []SessionCall
+	EndedRuns, RevokedRuns []RunNotice
+	// Barrier goes to BarrierSessions, which include those of RevokedRuns.
+	Barrier         uint64
+	BarrierSessions []SessionID
+	EndedSessions   []EndedSession
 
 	// Commands are applied to shard 0 in order, within the coordinator's term. If one
 	// fails its outcome is unknown, and the driver discards the Core.
@@ -61,6 +62,12 @@ type Task struct {
 type SessionCall struct {
 	Session SessionID
 	Call    dispatch.CallID
+}
+
+// RunNotice names a run, and the sessions that must hear of it, in any order.
+type RunNotice struct {
+	Run      world.RunUID
+	Sessions []SessionID
 }
 
 // EndedSession is a session whose worker is drained, or else has opened a newer one or has not echoed a barrier.

@@ -66,8 +66,9 @@ func (core *Core) unloadRun(run *activeRun) {
 			callback() // The new generation takes the place of that reopening.
 		}
 	}
-	core.output.RevokedRuns, core.needsDecision = append(core.output.RevokedRuns, run.uid), true
-	core.afterBarrier(func() {
+	core.output.RevokedRuns, core.needsDecision = append(core.output.RevokedRuns, core.notifyWorkers(run)), true
+	core.getUnsentBarrier(run).revokesGeneration = true
+	core.afterBarrier(run, func() {
 		if waiting.phase != phaseEnded {
 			core.startLoad(run)
 		}

@@ -107,7 +107,7 @@ func (r *replay) postEvent(event Event) {
 
 func (r *replay) runToCompletion() {
 	run := r.core.runs[runUID]
-	for lastEventTick := 0; run.load.phase != phaseLoaded || run.schedule.GetLowestSavedClock() < r.trace.LastStep; {
+	for lastEventTick := 0; run.load.phase != phaseEnded; {
 		r.tick++
 		events := r.takeEvents()
 		output := r.runCore(events)

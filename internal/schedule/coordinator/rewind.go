@@ -44,7 +44,7 @@ func (core *Core) refuseHistory(run *activeRun, found *Inconsistency) {
 		}
 	}
 	if core.catalog.Get(run.uid).GetState() == pb.RunState_RUN_STATE_RUNNING {
-		core.afterBarrier(saveRefusal) // Workers may hold tasks of the previous coordinator.
+		core.afterBarrier(run, saveRefusal) // Workers may hold tasks of the previous coordinator.
 	} else {
 		saveRefusal()
 	}

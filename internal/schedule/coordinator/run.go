@@ -20,6 +20,8 @@ type activeRun struct {
 	load        *load
 	// loadCallbacks wait until the load has a result or the run ends.
 	loadCallbacks []func()
+	// barriers have not completed. Only the last may be unsent.
+	barriers []*barrier
 	// reuse is nil unless the run is in Core.reusingRuns.
 	reuse *reuseState
 	regionState
@@ -74,7 +76,7 @@ func (core *Core) deactivateRun(run *activeRun) {
 	core.endLoad(run.load)
 	core.removeStandby(run.uid)
 	core.dispatcher.RemoveRun(run.schedule)
-	core.output.EndedRuns = append(core.output.EndedRuns, run.uid)
+	core.output.EndedRuns = append(core.output.EndedRuns, core.notifyWorkers(run))
 	core.runLoadCallbacks(run)
 }
 

@@ -22,10 +22,15 @@ type sessionState struct {
 	sessions         map[SessionID]*session
 	workerSessions   map[dispatch.WorkerID]*session
 	drainingSessions []*session
+	// unadmittedWorkers has the workers whose session waits for the roster.
+	unadmittedWorkers map[dispatch.WorkerID]struct{}
 }
 
 func newSessionState() sessionState {
-	return sessionState{sessions: map[SessionID]*session{}, workerSessions: map[dispatch.WorkerID]*session{}}
+	return sessionState{
+		sessions: map[SessionID]*session{}, workerSessions: map[dispatch.WorkerID]*session{},
+		unadmittedWorkers: map[dispatch.WorkerID]struct{}{},
+	}
 }
 
 func (event SessionOpened) applyTo(core *Core) {
@@ -41,7 +46,8 @@ func (event SessionOpened) applyTo(core *Core) {
 		core.endReplacedSession(previous)
 	}
 	core.sessions[opened.id], core.workerSessions[opened.workerID] = opened, opened
-	core.repeatBarrier(opened.workerID)
+	core.unadmittedWorkers[opened.workerID] = struct{}{}
+	core.repeatBarrier(opened)
 	if core.listWorker(opened.workerID) {
 		core.admitSession(opened)
 	}
@@ -70,6 +76,7 @@ func (event SessionClosed) applyTo(core *Core) {
 func (core *Core) admitSession(admitted *session) {
 	messages := admitted.heldMessages
 	admitted.heldMessages = nil
+	delete(core.unadmittedWorkers, admitted.workerID)
 	if !core.dispatcher.AddWorker(core.now, messages[0].GetAnnouncement()) {
 		core.endReplacedSession(admitted)
 		return
@@ -129,6 +136,7 @@ func (core *Core) endReplacedSession(replaced *session) {
 func (core *Core) removeSession(removed *session, rosterTimeout time.Duration) {
 	delete(core.sessions, removed.id)
 	delete(core.workerSessions, removed.workerID)
+	delete(core.unadmittedWorkers, removed.workerID)
 	core.drainingSessions = slices.DeleteFunc(core.drainingSessions, func(other *session) bool {
 		return other == removed
 	})

@@ -149,6 +149,24 @@ func (dispatcher *Dispatcher) HoldsCalls(id WorkerID) bool {
 	return worker != nil && len(worker.calls) > 0
 }
 
+// ListWorkersWithCalls returns the worker of each call of the run that a current session holds.
+func (run *Run) ListWorkersWithCalls() (ids []WorkerID) {
+	for _, call := range run.calls {
+		ids = append(ids, WorkerID(call.worker.ID))
+	}
+	return ids
+}
+
+// ListUsedWorkers returns, in any order, the workers with a session that have ever had a task of the run.
+func (run *Run) ListUsedWorkers() (ids []WorkerID) {
+	for id, worker := range run.dispatcher.workers {
+		if worker.counts.HasRun(run.uid) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // RecordWarning makes a fault of a worker the latest error of each active run. It returns that
 // message, or "" if the worker has no session.
 func (dispatcher *Dispatcher) RecordWarning(id WorkerID, warning string) (message string) {

@@ -122,18 +122,6 @@ func (outbox *outbox) addExtension(id dispatch.CallID) {
 	outbox.update(func() { outbox.controls.ExtendedCallIds = append(outbox.controls.ExtendedCallIds, uint64(id)) })
 }
 
-func (outbox *outbox) addBroadcast(output *coordinator.Output) {
-	outbox.update(func() {
-		for _, uid := range output.EndedRuns {
-			outbox.controls.EndedRunUids = append(outbox.controls.EndedRunUids, uint64(uid))
-		}
-		for _, uid := range output.RevokedRuns {
-			outbox.controls.RevokedRunUids = append(outbox.controls.RevokedRunUids, uint64(uid))
-		}
-		outbox.controls.Barrier = max(outbox.controls.Barrier, output.Barrier)
-	})
-}
-
 // sendMessages sends what is queued until send, which must not retain its argument, fails or ctx is canceled.
 func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.CoordinatorMessage) error) error {
 	encoder, batch := newMessageEncoder(send), taskBatch{}

@@ -127,16 +127,32 @@ func (driver *driver) sendToSessions(output *coordinator.Output) {
 			session.outbox.addExtension(extension.Call)
 		}
 	}
-	if len(output.EndedRuns) > 0 || output.Barrier != 0 {
-		for _, session := range driver.sessions {
-			session.outbox.addBroadcast(output)
-		}
+	for _, ended := range output.EndedRuns {
+		driver.addControls(ended.Sessions, func(controls *pb.CoordinatorMessage) {
+			controls.EndedRunUids = append(controls.EndedRunUids, uint64(ended.Run))
+		})
 	}
+	for _, revoked := range output.RevokedRuns {
+		driver.addControls(revoked.Sessions, func(controls *pb.CoordinatorMessage) {
+			controls.RevokedRunUids = append(controls.RevokedRunUids, uint64(revoked.Run))
+		})
+	}
+	driver.addControls(output.BarrierSessions, func(controls *pb.CoordinatorMessage) {
+		controls.Barrier = output.Barrier
+	})
 	for _, ended := range output.EndedSessions {
 		if session := driver.sessions[ended.Session]; session != nil && ended.IsDrained {
 			session.end(relay.ErrDrained)
 		} else if session != nil {
 			session.end(errReplaced)
+		}
+	}
+}
+
+func (driver *driver) addControls(receivers []coordinator.SessionID, add func(*pb.CoordinatorMessage)) {
+	for _, id := range receivers {
+		if session := driver.sessions[id]; session != nil {
+			session.outbox.update(func() { add(session.outbox.controls) })
 		}
 	}
 }
