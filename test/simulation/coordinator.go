@@ -268,6 +268,8 @@ func (c *coordinatorDriver) performOperation(
 		r.requestRead(func(err error) {
 			if err == nil && operation.Kind == coordinator.ReadLineage {
 				result.Progress, err = r.machine.GetProgress(operation.Run)
+			} else if err == nil && operation.Kind == coordinator.ReadInput {
+				result.Input = c.findKeptInput(operation)
 			} else if err == nil {
 				err = r.machine.ListAgentIDs(operation.Run, func(chunk *pb.AgentIDs) error {
 					result.IDs = append(result.IDs, chunk.Ids...)

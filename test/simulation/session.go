@@ -63,6 +63,7 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 		var tasks []*task
 		for _, assigned := range output.Tasks {
 			if assigned.Session == receiver.id {
+				c.observeKeptInput(&assigned)
 				tasks = append(tasks, newTask(receiver, assigned, c.checkTask(&assigned)))
 			}
 		}

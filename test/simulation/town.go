@@ -25,6 +25,8 @@ type town struct {
 	carriedMessages []lockstep.Message
 	// sentOpenTimes has, for each step, the time at which the latest generation that sent a task of it was opened.
 	sentOpenTimes map[world.Step]time.Duration
+	// firstInputs belongs to keptinput.go.
+	firstInputs []*pb.KeptInput
 	// checkTime is when the oracle last checked every saved record.
 	checkTime time.Duration
 	// requestedStates has every state that a user has asked for.
