@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,10 @@ import (
 )
 
 const (
-	statusInterval = time.Second
+	stopInterval          = 3 * time.Second
+	maxConcurrentRequests = 64
+	// agentsPerVenue is that of the example towns.
+	agentsPerVenue = 20
 	// requestTimeout is long, so that a slow command is timed instead of ending the measurement.
 	requestTimeout = 5 * time.Minute
 )
@@ -29,15 +33,20 @@ const (
 // sweep is one measurement: the runs are submitted, warm up, are measured for a window, and then all
 // agents of a run reach the same step.
 type sweep struct {
-	cluster                                        *clusterFlags
-	scenarioPath                                   string
-	overrides, stubs                               []string
-	runCount, workerCount                          int
-	warmup, duration, rateInterval, submitInterval time.Duration
-	skipsCheck                                     bool
+	cluster                                                 *clusterFlags
+	scenarioPath                                            string
+	overrides, stubs                                        []string
+	runCount, workerCount                                   int
+	warmup, duration, rateInterval, submitInterval          time.Duration
+	statusInterval                                          time.Duration
+	agentCount, submittedAgentCount, groupCount, pauseCount int
+	isUneven                                                bool
+	skipsCheck                                              bool
 
 	client    *client.Client
 	startTime time.Time
+	// template has the scenario without a change of size.
+	template bench.Config
 	// runs has the runCount measured runs, and then those that were submitted during the window.
 	runs []bench.Config
 }
@@ -58,6 +67,13 @@ func newMeasureCommand(cluster *clusterFlags) *cobra.Command {
 	flags.DurationVar(&sweep.rateInterval, "rate-interval", 5*time.Second, "print the call rate this often")
 	flags.DurationVar(&sweep.submitInterval, "submit-interval", 25*time.Second,
 		"submit a run of one step this often during the window")
+	flags.IntVar(&sweep.submittedAgentCount, "submitted-agents", 0, "give those runs `N` agents")
+	flags.DurationVar(&sweep.statusInterval, "status-interval", time.Second, "time a status request this often")
+	flags.IntVar(&sweep.agentCount, "agents", 0, "give each run `N` agents, in a world of the same density")
+	flags.BoolVar(&sweep.isUneven, "uneven", false,
+		"draw each size from a quarter to four times --agents, and leave the first run as the scenario has it")
+	flags.IntVar(&sweep.groupCount, "groups", 0, "divide the runs among `N` groups")
+	flags.IntVar(&sweep.pauseCount, "pause-count", 0, "pause `N` runs for 10 s in the middle of the window")
 	flags.BoolVar(&sweep.skipsCheck, "skip-check", false, "pause the runs after the window, and check no record")
 	cobra.CheckErr(command.MarkFlagRequired("stubs"))
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -75,10 +91,8 @@ func newMeasureCommand(cluster *clusterFlags) *cobra.Command {
 }
 
 func (sweep *sweep) measureCluster(ctx context.Context) error {
-	for range sweep.runCount {
-		if _, err := sweep.prepareRun(ctx); err != nil {
-			return err
-		}
+	if err := sweep.prepareRuns(ctx); err != nil {
+		return err
 	}
 	stubsBefore, err := sumStubStatistics(ctx, sweep.stubs)
 	if err != nil {
@@ -89,12 +103,14 @@ func (sweep *sweep) measureCluster(ctx context.Context) error {
 	defer stopRates()
 	go printCallRates(rateContext, sweep.stubs, sweep.rateInterval)
 	var submissions latencies
-	for _, run := range sweep.runs {
-		if err := submissions.timeRequest(func() error { return run.Target.SubmitRun(ctx) }); err != nil {
-			return err
-		}
+	startTime := time.Now()
+	err = forEachRun(sweep.runs, func(_ int, run bench.Config) error {
+		return submissions.timeRequest(func() error { return run.Target.SubmitRun(ctx) })
+	})
+	if err != nil {
+		return err
 	}
-	log.Printf("first submissions: %v", submissions)
+	log.Printf("first submissions took %v: %v", time.Since(startTime).Round(time.Millisecond), &submissions)
 	contexts.Sleep(ctx, sweep.warmup)
 	if err := sweep.measureWindow(ctx); err != nil {
 		return err
@@ -118,11 +134,50 @@ func (sweep *sweep) measureCluster(ctx context.Context) error {
 	return sweep.checkRecords(ctx)
 }
 
-// prepareRun adds the run with the next seed, once the cluster has its workers.
-func (sweep *sweep) prepareRun(ctx context.Context, overrides ...string) (bench.Config, error) {
-	seed := len(sweep.runs) + 1
-	loaded, err := scenario.Load(sweep.scenarioPath,
-		slices.Concat(sweep.overrides, overrides, []string{fmt.Sprintf("seed=%d", seed)})...)
+func forEachRun(runs []bench.Config, visit func(index int, run bench.Config) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRequests)
+	for index, run := range runs {
+		group.Go(func() error { return visit(index, run) })
+	}
+	return group.Wait()
+}
+
+// prepareRuns returns once the cluster has its workers.
+func (sweep *sweep) prepareRuns(ctx context.Context) error {
+	loaded, err := scenario.Load(sweep.scenarioPath, sweep.overrides...)
+	if err != nil {
+		return err
+	}
+	if sweep.template, err = bench.NewConfig(ctx, sweep.client, "", loaded, sweep.workerCount); err != nil {
+		return err
+	}
+	sweep.runs = make([]bench.Config, sweep.runCount)
+	return forEachRun(sweep.runs, func(index int, _ bench.Config) (err error) {
+		agentCount := sweep.agentCount
+		if sweep.isUneven {
+			factor := math.Exp2(4*rand.New(rand.NewPCG(uint64(index), 0)).Float64() - 2)
+			agentCount = int(factor*float64(agentCount)) * min(index, 1)
+		}
+		sweep.runs[index], err = sweep.prepareRun(index, agentCount)
+		return err
+	})
+}
+
+// prepareRun keeps the scenario's size for an agentCount of 0.
+func (sweep *sweep) prepareRun(index, agentCount int, overrides ...string) (bench.Config, error) {
+	overrides = append(slices.Concat(sweep.overrides, overrides), fmt.Sprint("seed=", index+1))
+	if spec := sweep.template.Scenario.Spec; agentCount > 0 {
+		scale := math.Sqrt(float64(agentCount) / float64(spec.GetAgentCount()))
+		overrides = append(overrides, fmt.Sprint("agents.generate.count=", agentCount),
+			fmt.Sprint("world.width=", int(scale*float64(spec.GetWidth()))),
+			fmt.Sprint("world.height=", int(scale*float64(spec.GetHeight()))),
+			fmt.Sprint("model.stub.venues=", max(1, agentCount/agentsPerVenue)))
+	}
+	if sweep.groupCount > 0 {
+		overrides = append(overrides, fmt.Sprint("group=sweep-", index%sweep.groupCount))
+	}
+	loaded, err := scenario.Load(sweep.scenarioPath, overrides...)
 	if err != nil {
 		return bench.Config{}, err
 	}
@@ -131,84 +186,27 @@ func (sweep *sweep) prepareRun(ctx context.Context, overrides ...string) (bench.
 			loaded.Spec.Model.Urls = append(loaded.Spec.Model.Urls, formatStubURL(address))
 		}
 	}
-	name := fmt.Sprintf("sweep-%d-%d", sweep.startTime.UnixMilli(), seed)
-	run, err := bench.NewConfig(ctx, sweep.client, name, loaded, sweep.workerCount)
-	if err == nil {
-		sweep.runs = append(sweep.runs, run)
-	}
-	return run, err
-}
-
-func (sweep *sweep) measureWindow(ctx context.Context) error {
-	runs := sweep.runs
-	serversBefore := sampleServers(ctx, sweep.cluster)
-	before, err := sampleRuns(ctx, runs)
-	if err != nil {
-		return err
-	}
-	window, cancel := context.WithTimeout(ctx, sweep.duration)
-	defer cancel()
-	var statuses, submissions latencies
-	var statusErr, submitErr error
-	var commands sync.WaitGroup
-	commands.Go(func() {
-		for index := 0; statusErr == nil && contexts.Sleep(window, statusInterval); index++ {
-			statusErr = statuses.timeRequest(func() error {
-				_, err := runs[index%len(runs)].Target.GetStatus(ctx)
-				return err
-			})
-		}
-	})
-	commands.Go(func() {
-		for submitErr == nil && contexts.Sleep(window, sweep.submitInterval) {
-			var run bench.Config
-			run, submitErr = sweep.prepareRun(ctx, "steps=1")
-			if submitErr == nil {
-				submitErr = submissions.timeRequest(func() error { return run.Target.SubmitRun(ctx) })
-			}
-		}
-	})
-	<-window.Done()
-	after, err := sampleRuns(ctx, runs)
-	serversAfter := sampleServers(ctx, sweep.cluster)
-	commands.Wait()
-	if err := errors.Join(err, statusErr, submitErr); err != nil {
-		return err
-	}
-	rates, totalRate := make([]float64, len(runs)), 0.0
-	for index, sample := range after {
-		if sample.State != api.StateRunning {
-			return fmt.Errorf("run %s is %s at the end of the window; raise steps or lower --duration",
-				sample.ID, sample.State)
-		}
-		seconds := sample.time.Sub(before[index].time).Seconds()
-		rates[index] = float64(sample.SavedSteps-before[index].SavedSteps) / seconds
-		totalRate += rates[index]
-	}
-	meanRate := totalRate / float64(len(runs))
-	log.Printf("window: %.0f steps/s; slowest run %+.1f%%, fastest %+.1f%% of the mean",
-		totalRate, 100*(slices.Min(rates)/meanRate-1), 100*(slices.Max(rates)/meanRate-1))
-	log.Printf("window: status: %v", statuses)
-	log.Printf("window: submissions: %v", submissions)
-	printServerLoads(serversBefore, serversAfter, totalRate)
-	return nil
+	return sweep.template.ReplaceRun(fmt.Sprintf("sweep-%d-%d", sweep.startTime.UnixMilli(), index+1), loaded), nil
 }
 
 // finishRuns stops every run, and returns the number of saved steps that took a call.
 func (sweep *sweep) finishRuns(ctx context.Context) (int64, error) {
-	for previousCount := int64(-1); contexts.Sleep(ctx, 3*statusInterval); {
+	for previousCount := int64(-1); contexts.Sleep(ctx, stopInterval); {
 		stubs, stubErr := sumStubStatistics(ctx, sweep.stubs)
 		samples, err := sampleRuns(ctx, sweep.runs)
 		if err := errors.Join(stubErr, err); err != nil {
 			return 0, err
 		}
 		savedCount, isRunning := int64(0), stubs.OpenCount > 0
-		for index, sample := range samples {
+		for _, sample := range samples {
 			savedCount += sample.SavedSteps - sample.IdleSteps
 			isRunning = isRunning || sample.State == api.StateRunning
-			if err := sweep.stopRun(ctx, sweep.runs[index], sample.RunStatus); err != nil {
-				log.Printf("pause run %s: %v", sample.ID, err) // The next iteration retries.
-			}
+		}
+		err = forEachRun(sweep.runs, func(index int, run bench.Config) error {
+			return sweep.stopRun(ctx, run, samples[index].RunStatus)
+		})
+		if err != nil {
+			log.Printf("pause a run: %v", err) // The next iteration retries.
 		}
 		if !isRunning && savedCount == previousCount {
 			return savedCount, nil
@@ -218,7 +216,7 @@ func (sweep *sweep) finishRuns(ctx context.Context) (int64, error) {
 	return 0, context.Cause(ctx)
 }
 
-// stopRun pauses run. Unless skipsCheck, it does so at the highest step in progress, where the check then ends.
+// stopRun pauses run. Unless skipsCheck, it does so just above the steps in progress, where the check then ends.
 func (sweep *sweep) stopRun(ctx context.Context, run bench.Config, status *api.RunStatus) error {
 	switch {
 	case status.State != api.StateRunning:
@@ -228,7 +226,11 @@ func (sweep *sweep) stopRun(ctx context.Context, run bench.Config, status *api.R
 	case status.PauseStep > 0:
 		return nil
 	}
-	lastStep := min(status.MaxStep+1, status.Steps)
+	status, err := run.Target.GetStatus(ctx) // A fast run has passed the step of the sample.
+	if err != nil {
+		return err
+	}
+	lastStep := min(status.MaxStep+2, status.Steps)
 	run.Scenario.Spec.Steps = int32(lastStep)
 	if lastStep == status.Steps {
 		return nil

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/bench"
 	"outstep/internal/cli/client"
@@ -19,27 +17,28 @@ import (
 
 const metricsTimeout = 10 * time.Second
 
-// latencies holds the durations of requests of one kind.
-type latencies []time.Duration
+// latencies holds the durations of requests of one kind, which may be concurrent.
+type latencies struct {
+	mutex     sync.Mutex
+	durations []time.Duration
+}
 
 func (samples *latencies) timeRequest(sendRequest func() error) error {
 	startTime := time.Now()
 	err := sendRequest()
-	*samples = append(*samples, time.Since(startTime).Round(time.Millisecond))
+	samples.mutex.Lock()
+	defer samples.mutex.Unlock()
+	samples.durations = append(samples.durations, time.Since(startTime).Round(time.Millisecond))
 	return err
 }
 
-func (samples latencies) String() string {
-	if len(samples) == 0 {
+func (samples *latencies) String() string {
+	sorted := slices.Sorted(slices.Values(samples.durations))
+	if len(sorted) == 0 {
 		return "no requests"
 	}
-	var total time.Duration
-	for _, sample := range samples {
-		total += sample
-	}
-	sorted := slices.Sorted(slices.Values(samples))
-	return fmt.Sprintf("%d requests in %v, median %v, maximum %v",
-		len(sorted), total, sorted[len(sorted)/2], sorted[len(sorted)-1])
+	return fmt.Sprintf("%d requests, median %v, p99 %v, maximum %v",
+		len(sorted), sorted[len(sorted)/2], sorted[len(sorted)*99/100], sorted[len(sorted)-1])
 }
 
 type runSample struct {
@@ -49,15 +48,11 @@ type runSample struct {
 
 func sampleRuns(ctx context.Context, runs []bench.Config) ([]runSample, error) {
 	samples := make([]runSample, len(runs))
-	var group errgroup.Group
-	for index, run := range runs {
-		group.Go(func() error {
-			status, err := run.Target.GetStatus(ctx)
-			samples[index] = runSample{status, time.Now()}
-			return err
-		})
-	}
-	return samples, group.Wait()
+	return samples, forEachRun(runs, func(index int, run bench.Config) error {
+		status, err := run.Target.GetStatus(ctx)
+		samples[index] = runSample{status, time.Now()}
+		return err
+	})
 }
 
 func formatStubURL(address string) string { return "http://" + address + "/step" }
