@@ -1,11 +1,15 @@
 package dispatch
 
-// The tasks of a crowd read the same agents, which leave the CPU caches if many runs take turns call by call. So while
-// every run has a long queue, a selected run starts a burst of calls (journal/collected-reports.md).
+// A run's agents, queues and keys leave the CPU caches if many runs take turns call by call, and each of its saved
+// steps then needs a message of its own. So a selected run starts a burst of calls, and afterward waits until the
+// others have caught up. journal/many-active-runs.md has the measurements.
 const (
 	maxBurstLength = 256
-	// A burst has at most 1/burstsPerShare of a run's equal share of the slots.
-	burstsPerShare = 4
+	// Among minBurstRunCount runs, a burst has half of a run's equal share of the slots. It then delays another
+	// run by a small part of a latency. Among fewer, it has a quarter, and only while every run has a long queue.
+	minBurstRunCount = 16
+	// A burst is at most 1/burstsPerGroupShare of the calls of a group that competes with others.
+	burstsPerGroupShare = 16
 )
 
 // startBurst gives run the next remainingCount starts.
@@ -15,12 +19,28 @@ type startBurst struct {
 }
 
 func (dispatcher *Dispatcher) countBurstStart(run *Run) {
-	switch burst, cluster := &dispatcher.burst, &dispatcher.statistics; {
-	case cluster.ReportInterval == 0:
-		*burst = startBurst{}
-	case burst.run == run && burst.remainingCount > 0:
+	if burst := &dispatcher.burst; burst.run == run && burst.remainingCount > 0 {
 		burst.remainingCount--
-	default:
-		*burst = startBurst{run, min(cluster.SlotCount/len(dispatcher.activeRuns)/burstsPerShare, maxBurstLength) - 1}
+		return
 	}
+	runCount, length := max(1, dispatcher.shares.runCount), 0
+	if cluster := &dispatcher.statistics; runCount >= minBurstRunCount {
+		length = cluster.SlotCount / runCount / 2
+	} else if cluster.ReportInterval > 0 {
+		length = cluster.SlotCount / runCount / 4
+	}
+	if len(dispatcher.queue.groups) > 1 {
+		length = min(length, run.group.runningCount/burstsPerGroupShare)
+	}
+	dispatcher.burst = startBurst{run, min(length, maxBurstLength) - 1}
+}
+
+// continuesBurst is false once a run of the same group has a higher priority and a ready step.
+func (dispatcher *Dispatcher) continuesBurst() bool {
+	burst := &dispatcher.burst
+	if burst.remainingCount <= 0 {
+		return false
+	}
+	lanes := burst.run.group.lanes
+	return len(lanes) > 0 && lanes[0].runs[0].priority <= burst.run.priority
 }

@@ -319,8 +319,8 @@ func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run
 		!isPrefetch && !cluster.HasFreeSlot() {
 		return nil
 	}
-	if burst := &dispatcher.burst; burst.remainingCount > 0 && burst.run.canStartCall(now, isPrefetch) {
-		return burst.run
+	if dispatcher.continuesBurst() && dispatcher.burst.run.canStartCall(now, isPrefetch) {
+		return dispatcher.burst.run
 	}
 	return dispatcher.queue.selectRun(now, isPrefetch)
 }
