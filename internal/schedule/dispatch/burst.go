@@ -5,9 +5,9 @@ package dispatch
 // others have caught up. journal/many-active-runs.md has the measurements.
 const (
 	maxBurstLength = 256
-	// Among minBurstRunCount runs, a burst has half of a run's equal share of the slots. It then delays another
+	// Among minManyRunCount runs, a burst has half of a run's equal share of the slots. It then delays another
 	// run by a small part of a latency. Among fewer, it has a quarter, and only while every run has a long queue.
-	minBurstRunCount = 16
+	minManyRunCount = 16
 	// A burst is at most 1/burstsPerGroupShare of the calls of a group that competes with others.
 	burstsPerGroupShare = 16
 )
@@ -24,7 +24,7 @@ func (dispatcher *Dispatcher) countBurstStart(run *Run) {
 		return
 	}
 	runCount, length := max(1, dispatcher.shares.runCount), 0
-	if cluster := &dispatcher.statistics; runCount >= minBurstRunCount {
+	if cluster := &dispatcher.statistics; runCount >= minManyRunCount {
 		length = cluster.SlotCount / runCount / 2
 	} else if cluster.ReportInterval > 0 {
 		length = cluster.SlotCount / runCount / 4

@@ -64,3 +64,14 @@ func TestAResultThatEverySessionAnnouncesAgainLosesItsLease(t *testing.T) {
 	require.False(t, fixture.workers[first.Worker].AcceptsTasks())
 	require.Contains(t, run.GetStatistics().LastError, "sessions keep ending")
 }
+
+func TestUnsavedResultGetsNoRecheckWhileItsRunIsUnloaded(t *testing.T) {
+	fixture := newFixture(t, 1)
+	run := fixture.addIsolatedAgents(1, &pb.Model{})
+	fixture.sendReport(fixture.takeOneStart(0), &pb.CallReport{})
+	fixture.takeStarts(unsavedResultInterval)
+	run.Unload(&pb.RunSpec{AgentCount: 1})
+	fixture.now += unsavedResultInterval
+	fixture.takeStarts(0)
+	require.Empty(t, fixture.rechecks)
+}

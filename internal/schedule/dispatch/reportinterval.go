@@ -32,17 +32,30 @@ var defaultReportPolicy = ReportPolicy{
 }
 
 // selectReportInterval returns 0 unless every running run can start its calls as waiting tasks,
-// because no slot becomes free for a run that cannot.
+// because no slot becomes free for a run that cannot. Among many runs, some always have a short queue, and the
+// others take the slots that those leave. So only the sum of their queues must be long.
 func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 	cluster, policy := &dispatcher.statistics, cmp.Or(dispatcher.ReportPolicy, defaultReportPolicy)
 	if cluster.WorkerCount < policy.MinWorkerCount || cluster.SlotCount < policy.MinSlotsPerWorker*cluster.WorkerCount {
 		return 0
 	}
 	runs := slices.DeleteFunc(slices.Clone(dispatcher.activeRuns), func(run *Run) bool { return !run.isRunning() })
-	readyCount, callsPerSecond, lowestLatency := 0, 0.0, time.Duration(0)
+	minReadyCount, minRunReadyCount := policy.MinReadyStepsPerSlot*cluster.SlotCount, 0
+	switch {
+	case len(runs) < minManyRunCount:
+		minRunReadyCount = policy.MinReadyStepsPerSlot * (cluster.SlotCount / max(1, len(runs)))
+	case cluster.ReportInterval == 0:
+		minReadyCount = cluster.SlotCount
+	default: // The waiting tasks and the collected steps have left the queues.
+		minReadyCount = cluster.SlotCount / 8
+	}
+	readyCount, cachedCount, callsPerSecond, lowestLatency := 0, 0, 0.0, time.Duration(0)
 	for _, run := range runs {
-		if !run.toleratesWaiting(policy.MinReadyStepsPerSlot * (cluster.SlotCount / len(runs))) {
+		if !run.toleratesWaiting(minRunReadyCount) {
 			return 0
+		}
+		if run.ready.ReliesOnCache() {
+			cachedCount++
 		}
 		readyCount += run.ready.Len()
 		if latency := time.Duration(run.speculation.meanLatency.Value); latency > 0 {
@@ -52,7 +65,8 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 	}
 	// If an overload has lowered the rate, a message for each report would lower it further.
 	isLoadLow := int(callsPerSecond) < policy.MinCallsPerSecond && cluster.StartRateLimit == 0
-	if readyCount < policy.MinReadyStepsPerSlot*cluster.SlotCount || isLoadLow {
+	// Among many runs, a few find a prefix cache by chance.
+	if readyCount < minReadyCount || isLoadLow || cachedCount*minManyRunCount > len(runs) {
 		return 0
 	}
 	return min(lowestLatency/reportIntervalsPerLatency, maxReportInterval)
@@ -67,5 +81,5 @@ func (run *Run) toleratesWaiting(minReadyCount int) bool {
 		return route.GetLimits().MaxAssignedCount <= float64(route.CallCount)
 	}
 	return (run.ready.Len() >= minReadyCount || isLastRound) && run.allowsUntimedStarts() &&
-		!run.ready.ReliesOnCache() && !slices.ContainsFunc(run.routes.List(), isLimited)
+		!slices.ContainsFunc(run.routes.List(), isLimited)
 }

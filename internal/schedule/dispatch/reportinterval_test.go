@@ -72,7 +72,7 @@ func TestReportInterval_ComesWithWaitingTasksInFairBursts(t *testing.T) {
 	require.Equal(t, maxSaveDelay, sweep.GetSaveDelay())
 	starts := sweep.finishRunningCalls(sweepLatency)
 	require.Len(t, sweep.unreported, sweepSlotCount+minBatchingWorkerCount*(minBatchingSlotsPerWorker/2+1))
-	burstLength := sweepSlotCount / len(sweep.runs) / burstsPerShare
+	burstLength := sweepSlotCount / len(sweep.runs) / 4
 	for _, run := range sweep.runs {
 		require.InDelta(t, len(sweep.unreported)/len(sweep.runs), run.callCounts.running, float64(burstLength))
 	}
@@ -127,4 +127,15 @@ func TestReportInterval_ContinuesDuringTheLastStepOfARun(t *testing.T) {
 	sweep.finishRunningCalls(sweepLatency)
 	require.Positive(t, sweep.GetStatistics().ReportInterval)
 	require.Equal(t, 10, added.callCounts.running)
+}
+
+func TestAmongManyRunsOnlyTheSumOfTheQueuesMustBeLong(t *testing.T) {
+	sweep := &sweepFixture{fixture: newFixture(t, slices.Repeat([]int32{4}, minBatchingWorkerCount)...)}
+	sweep.addRuns(minManyRunCount, 3*sweepSlotCount/minManyRunCount, &pb.Model{})
+	sweep.addIsolatedAgents(1, &pb.Model{})
+	sweep.unreported = sweep.takeStarts(0)
+	for range 3 {
+		sweep.finishRunningCalls(sweepLatency)
+	}
+	require.Positive(t, sweep.GetStatistics().ReportInterval)
 }

@@ -131,19 +131,17 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWork
 // also counts the endpoints and the workers that have a call that has run for longer than threshold.
 func (run *Run) listOverdueCalls(now, minAge, threshold time.Duration) (calls []*call, endpointCount, workerCount int) {
 	endpoints, workers := map[*routing.Endpoint]bool{}, map[*worker]bool{}
-	for _, worker := range run.dispatcher.workers {
-		for _, call := range worker.calls {
-			age := now - call.startTime
-			if call.run != run || call.endpoint == nil || call.state != callRunning || age < minAge {
-				continue
-			}
-			// A probe must have time to succeed at the latency of its own endpoint.
-			if call.kind == kindOrdinary && float64(age) >= routing.OverdueLatencyCount*call.endpoint.GetMeanLatency() {
-				calls = append(calls, call)
-			}
-			if age > threshold && !call.isWaiting {
-				endpoints[call.endpoint], workers[worker] = true, true
-			}
+	for _, call := range run.calls {
+		age := now - call.startTime
+		if call.endpoint == nil || call.state != callRunning || age < minAge {
+			continue
+		}
+		// A probe must have time to succeed at the latency of its own endpoint.
+		if call.kind == kindOrdinary && float64(age) >= routing.OverdueLatencyCount*call.endpoint.GetMeanLatency() {
+			calls = append(calls, call)
+		}
+		if age > threshold && !call.isWaiting {
+			endpoints[call.endpoint], workers[call.worker] = true, true
 		}
 	}
 	slices.SortFunc(calls, compareCallIDs)
@@ -161,17 +159,28 @@ func (run *Run) repeatCall(now time.Duration, stalled *call, isEndpointStalled b
 	run.enqueueStep(stalled.Agent)
 }
 
+// listSilentWorkers lists each worker with a long gap under the runs whose calls it holds.
+func (dispatcher *Dispatcher) listSilentWorkers(now time.Duration) map[*Run][]*worker {
+	silent := map[*Run][]*worker{}
+	for _, worker := range dispatcher.workers {
+		if !worker.ResponseGap.Exceeds(now, worker.countStartedCalls(), minStallDuration) {
+			continue
+		}
+		for _, call := range worker.calls {
+			if listed := silent[call.run]; len(listed) == 0 || listed[len(listed)-1] != worker {
+				silent[call.run] = append(listed, worker)
+			}
+		}
+	}
+	return silent
+}
+
 // checkEndpoints updates the conditions of all endpoints, and repeats stalled calls.
 func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 	if now < dispatcher.nextHealthCheckTime {
 		return
 	}
-	var silentWorkers []*worker
-	for _, worker := range dispatcher.workers {
-		if worker.ResponseGap.Exceeds(now, worker.countStartedCalls(), minStallDuration) {
-			silentWorkers = append(silentWorkers, worker)
-		}
-	}
+	silentWorkers := dispatcher.listSilentWorkers(now)
 	var lowestLatency time.Duration
 	var running []*Run
 	hasReadySteps := map[*routing.Table]bool{}
@@ -180,7 +189,7 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 			running, hasReadySteps[run.routes] = append(running, run), run.ready.Len() > 0
 			typicalLatency := run.routes.GetTypicalLatency()
 			run.routes.CheckHealth(now, typicalLatency, run.ready.GetNextMoveTime())
-			run.repeatStalledCalls(now, typicalLatency, silentWorkers)
+			run.repeatStalledCalls(now, typicalLatency, silentWorkers[run])
 			run.checkWindows(now, typicalLatency)
 			lowestLatency = min(cmp.Or(lowestLatency, math.MaxInt64), max(1, typicalLatency))
 		}

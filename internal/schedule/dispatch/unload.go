@@ -38,12 +38,10 @@ func (run *Run) Unload(spec *pb.RunSpec) {
 	dispatcher.recheckQueue = slices.DeleteFunc(dispatcher.recheckQueue, isOwn)
 	for _, worker := range dispatcher.workers {
 		worker.deferredRechecks = slices.DeleteFunc(worker.deferredRechecks, isOwn)
-		for _, call := range worker.calls {
-			if isOwn(call) {
-				run.acceptAnnouncedAgent(call.Agent)
-				call.measurement, call.hasWitness = order.Measurement{}, false
-			}
-		}
+	}
+	for _, call := range run.calls {
+		run.acceptAnnouncedAgent(call.Agent)
+		call.measurement, call.hasWitness, call.wasUnsavedAtScan = order.Measurement{}, false, false
 	}
 	for _, call := range slices.Backward(attached) {
 		run.acceptAnnouncedAgent(call.Agent)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -192,13 +193,16 @@ func (server *server) Follow(request *pb.FollowRequest, stream rpc.ShardService_
 	if err != nil {
 		return err
 	}
+	server.feedPacer.feedCount.Add(1)
+	defer server.feedPacer.feedCount.Add(-1)
 	send := func(response *pb.FollowResponse) error {
 		// Heartbeats would otherwise keep the stream of a suspended replica open.
 		if _, isServing := shard.group.GetStateMachine(); !isServing {
 			return replica.ErrUnavailable
 		}
 		err := stream.Send(response)
-		if interval := request.GetMinInterval().AsDuration(); interval > 0 && response.GetProgress() != nil {
+		interval := max(request.GetMinInterval().AsDuration(), server.feedPacer.getInterval(time.Now(), response))
+		if interval > 0 && response.GetProgress() != nil {
 			contexts.Sleep(stream.Context(), interval)
 		}
 		return err

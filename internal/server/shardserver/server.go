@@ -65,12 +65,14 @@ type server struct {
 	recordReads, valueReads *semaphore.Weighted
 	// witnessSlots has an element for each routing stream that gets the latest commits.
 	witnessSlots chan struct{}
+	feedPacer    *feedPacer
 }
 
 func newServer() *server {
 	return &server{
 		shards: map[int32]*localShard{}, witnessSlots: make(chan struct{}, maxWitnessCount),
 		recordReads: semaphore.NewWeighted(maxStoreReadCount), valueReads: semaphore.NewWeighted(maxStoreReadCount),
+		feedPacer: newFeedPacer(),
 	}
 }
 
