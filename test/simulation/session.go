@@ -68,7 +68,8 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 			}
 		}
 		confirmedIDs, canceledIDs := receiver.selectCalls(output.Confirms), receiver.selectCalls(output.Cancels)
-		endedUIDs, hasBarrier := receiver.selectRuns(output.EndedRuns), slices.Contains(output.BarrierSessions, receiver.id)
+		endedUIDs := receiver.selectRuns(output.EndedRuns)
+		hasBarrier := slices.Contains(output.BarrierSessions, receiver.id)
 		if len(tasks)+len(confirmedIDs)+len(canceledIDs)+len(endedUIDs) > 0 || hasBarrier {
 			controls := &pb.CoordinatorMessage{
 				ConfirmedCallIds: confirmedIDs, CanceledCallIds: canceledIDs, EndedRunUids: endedUIDs,

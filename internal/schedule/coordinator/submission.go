@@ -132,7 +132,7 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 			run.schedule.SetModel(entry.GetSpec().GetModel())
 			run.schedule.SetReruns(entry.GetReruns())
 			if !haveEqualCallLimitsAndURLs(previous.GetSpec().GetModel(), entry.GetSpec().GetModel()) {
-				core.afterBarrier(run, func() {}) // Workers return the tasks that were prefetched under the previous ones.
+				core.afterBarrier(run, func() {}) // Workers return the tasks prefetched under the previous ones.
 			}
 			if isHeld {
 				// Every shard would then reveal a rollback of shard 0 that loses the change, as keepStepOpen explains.
