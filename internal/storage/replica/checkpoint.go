@@ -159,8 +159,8 @@ func (g *Group[M]) copyCheckpoint(
 	if err := stream.Send(request); err != nil {
 		return nil, err
 	}
-	limit := throttle{g.host.transferLimiter.incoming, rateExponent}
-	manifest, err := receiver.Receive(throttledReceiver{timedStream{stream, timer}, limit})
+	throttled := throttledReceiver{timedStream{stream, timer}, g.host.transferLimiter, rateExponent}
+	manifest, err := receiver.Receive(throttled)
 	if err != nil {
 		return nil, errors.Join(context.Cause(ctx), err)
 	}
@@ -204,7 +204,7 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 	if laterDamage := current.state.GetDamage(); damage == nil && laterDamage != nil || current.isHalted() {
 		return cmp.Or(laterDamage, ErrUnavailable)
 	}
-	sender := &throttledSender{stream, throttle{limiter: g.host.transferLimiter.outgoing}}
+	sender := &throttledSender{SenderStream: stream, limiter: g.host.transferLimiter}
 	return transfer.Send(sender, fs, directory, manifest, func(path string) error {
 		err := current.state.VerifyCheckpointFile(path)
 		if errors.Is(err, datadir.ErrCorrupt) {

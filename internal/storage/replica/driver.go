@@ -150,6 +150,7 @@ func (g *Group[M]) saveWrites(writes []raftlog.Write) error {
 	if err := g.log.Save(writes...); err != nil {
 		return err
 	}
+	g.host.transferLimiter.recordLatency(logWriteLatency, startTime)
 	logWriteSeconds.Observe(time.Since(startTime).Seconds())
 	g.events.push(func(core *consensus.Core) { core.HandleWritten(writeCount) })
 	return nil

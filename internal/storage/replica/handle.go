@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"outstep/internal/storage/statemachine"
 )
@@ -45,7 +46,13 @@ func (h *Handle[M]) GetLeadership() (term uint64, ok bool, changed <-chan struct
 // Propose is Group.Propose.
 func (h *Handle[M]) Propose(term uint64, data []byte, done func(error)) {
 	if group := h.host.GetGroup(h.shard); group != nil {
-		group.Propose(term, data, done)
+		startTime := time.Now()
+		group.Propose(term, data, func(err error) {
+			if err == nil {
+				h.host.transferLimiter.recordLatency(commitLatency, startTime)
+			}
+			done(err)
+		})
 	} else {
 		done(ErrNotLeader)
 	}

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"cmp"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// transferBytesPerSecond leaves half of a 1 Gbit/s link or of a basic cloud disk to the run.
-	transferBytesPerSecond = 64 << 20
-	// transferBurstBytes exceeds a chunk, and is small enough for an fsync of the log to wait behind.
-	transferBurstBytes = 2 << 20
 	// unlimitedExponent makes every chunk count as 0 bytes.
 	unlimitedExponent = 32
 	// A checkpoint that took at most finalRoundDuration to copy is recent enough
@@ -24,19 +20,6 @@ const (
 	// A round of at most finalRoundBytes is slow only because of its fsyncs, which another would repeat.
 	finalRoundBytes = 2 << 20
 )
-
-// transferLimiter bounds the rates at which one server sends and receives checkpoints, over all shards.
-type transferLimiter struct {
-	outgoing, incoming *rate.Limiter
-}
-
-func newTransferLimiter(bytesPerSecond float64) *transferLimiter {
-	limit := rate.Limit(cmp.Or(bytesPerSecond, transferBytesPerSecond))
-	return &transferLimiter{
-		outgoing: rate.NewLimiter(limit, transferBurstBytes),
-		incoming: rate.NewLimiter(limit, transferBurstBytes),
-	}
-}
 
 // roundPacer lifts the rate limit as far as a copy needs to overtake the writes of its source.
 type roundPacer struct {
@@ -84,23 +67,27 @@ func (t throttle) waitForChunk(chunk *pb.CheckpointResponse) {
 
 type throttledSender struct {
 	transfer.SenderStream
-	throttle
+	limiter *transferLimiter
+	// rateExponent is that of the latest request.
+	rateExponent atomic.Uint32
 }
 
 func (stream *throttledSender) Recv() (*pb.CheckpointRequest, error) {
 	request, err := stream.SenderStream.Recv()
-	stream.rateExponent = request.GetRateExponent()
+	stream.rateExponent.Store(request.GetRateExponent())
 	return request, err
 }
 
 func (stream *throttledSender) Send(chunk *pb.CheckpointResponse) error {
-	stream.waitForChunk(chunk)
+	stream.limiter.recordChunk(len(chunk.GetData()))
+	throttle{stream.limiter.outgoing, stream.rateExponent.Load()}.waitForChunk(chunk)
 	return stream.SenderStream.Send(chunk)
 }
 
 type throttledReceiver struct {
 	transfer.ReceiverStream
-	throttle
+	limiter      *transferLimiter
+	rateExponent uint32
 }
 
 func (stream throttledReceiver) Send(request *pb.CheckpointRequest) error {
@@ -110,6 +97,7 @@ func (stream throttledReceiver) Send(request *pb.CheckpointRequest) error {
 
 func (stream throttledReceiver) Recv() (*pb.CheckpointResponse, error) {
 	chunk, err := stream.ReceiverStream.Recv()
-	stream.waitForChunk(chunk)
+	stream.limiter.recordChunk(len(chunk.GetData()))
+	throttle{stream.limiter.incoming, stream.rateExponent}.waitForChunk(chunk)
 	return chunk, err
 }

@@ -18,6 +18,9 @@ import (
 // pipelineDepth bounds both the files requested ahead and the fsyncs in flight.
 const pipelineDepth = 8
 
+// writebackBytes are passed to the disk at a time. An fsync of the log would wait behind a whole file.
+const writebackBytes = 2 << 20
+
 // ReceiverStream is the destination's end of a copy.
 type ReceiverStream interface {
 	Send(*pb.CheckpointRequest) error
@@ -179,6 +182,12 @@ func (r *Receiver) receiveFile(stream ReceiverStream, progress download, syncs *
 		if progress.offset >= progress.file.Size {
 			r.complete[progress.file.Name] = progress.file
 			return nil
+		}
+		if progress.offset%writebackBytes < int64(len(chunk.Data)) {
+			if _, err := file.SyncTo(progress.offset); err != nil {
+				// This may have consumed the error that finishFile relies on.
+				return wrapDiskError(errors.Join(err, r.fs.Remove(path)))
+			}
 		}
 		chunk, err = stream.Recv()
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,13 +15,18 @@ import (
 	"outstep/internal/pb"
 )
 
-const chunkSize = 512 << 10
+const (
+	chunkSize = 512 << 10
+	// verifiedAheadCount files are read from the disk and verified while an earlier one is sent.
+	verifiedAheadCount = 2
+)
 
 // Verifier checks a complete file against the checksums of its own format. Those of a transfer cover only the
 // network, so both ends call it: the sender before it reads a file, and the receiver after it has synced one.
 type Verifier func(path string) error
 
-// SenderStream is the source's end of a copy.
+// SenderStream is the source's end of a copy. Send and Recv are called concurrently, and Recv must return once
+// the stream's call has ended.
 type SenderStream interface {
 	Send(*pb.CheckpointResponse) error
 	Recv() (*pb.CheckpointRequest, error)
@@ -51,30 +57,67 @@ func Send(stream SenderStream, fs vfs.FS, directory string, manifest *pb.Checkpo
 	if err := stream.Send(&pb.CheckpointResponse{Manifest: manifest}); err != nil {
 		return err
 	}
-	for damagedNames := ListDamagedNames(manifest); ; {
-		request, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
+	ended, damagedNames := make(chan struct{}), ListDamagedNames(manifest)
+	defer close(ended)
+	var verifications sync.WaitGroup
+	defer verifications.Wait() // The caller deletes the files.
+	var queue []upload
+	for uploads := receiveRequests(stream, manifest, ended); ; queue = queue[1:] {
+		for len(queue) == 0 || len(queue) <= verifiedAheadCount && len(uploads) > 0 {
+			next := <-uploads
+			queue = append(queue, next)
+			verifications.Go(func() {
+				if next.err != nil || damagedNames[next.file.Name] {
+					next.verified <- next.err
+				} else {
+					next.verified <- verify(fs.PathJoin(directory, next.file.Name))
+				}
+			})
 		}
-		if err != nil {
+		file, source := queue[0].file, fs
+		if errors.Is(queue[0].err, io.EOF) {
+			return nil
+		} else if err := <-queue[0].verified; err != nil {
 			return err
 		}
-		if request.FileIndex < 0 || int(request.FileIndex) >= len(manifest.Files) {
-			return fmt.Errorf("file_index %d is outside the manifest of %d files",
-				request.FileIndex, len(manifest.Files))
-		}
-		file := manifest.Files[request.FileIndex]
-		path := fs.PathJoin(directory, file.Name)
-		source := fs
 		if damagedNames[file.Name] {
 			source = zeroFillingFS{fs}
-		} else if err := verify(path); err != nil {
-			return err
 		}
-		if err := sendFile(stream, source, path, file.Size, request); err != nil {
+		if err := sendFile(stream, source, fs.PathJoin(directory, file.Name), file.Size, queue[0].request); err != nil {
 			return fmt.Errorf("send %s: %w", file.Name, err)
 		}
 	}
+}
+
+// upload is a request for a file, or else the error that ends the requests.
+type upload struct {
+	request  *pb.CheckpointRequest
+	file     *pb.CheckpointFile
+	err      error
+	verified chan error
+}
+
+// receiveRequests stops after an error, or once ended is closed and the stream has returned.
+func receiveRequests(stream SenderStream, manifest *pb.CheckpointManifest, ended <-chan struct{}) chan upload {
+	uploads := make(chan upload, pipelineDepth)
+	go func() {
+		for err := error(nil); err == nil; {
+			next := upload{verified: make(chan error, 1)}
+			next.request, err = stream.Recv()
+			if index := int(next.request.GetFileIndex()); err == nil && index >= 0 && index < len(manifest.Files) {
+				next.file = manifest.Files[index]
+			} else if err == nil {
+				err = fmt.Errorf("file_index %d is outside the manifest of %d files", index, len(manifest.Files))
+			}
+			next.err = err
+			select {
+			case uploads <- next:
+			case <-ended:
+				return
+			}
+		}
+	}()
+	return uploads
 }
 
 // sendFile sends at least one chunk, and the last one ends at size.
