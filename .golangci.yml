@@ -29,6 +29,7 @@ linters:
             - {pkg: os, desc: *pure}
             - {pkg: sync, desc: *pure}
             - {pkg: golang.org/x/sync, desc: *pure}
+            - {pkg: outstep/internal/atomicfile, desc: *pure}
             - {pkg: outstep/internal/contexts, desc: *pure}
             - {pkg: outstep/internal/filelimit, desc: *pure}
             - {pkg: outstep/internal/forkjoin, desc: *pure}
@@ -83,6 +84,7 @@ linters:
             - {pkg: outstep/internal/schedule/routing, desc: *dispatch-only}
         utilities:
           files:
+            - "**/internal/atomicfile/**"
             - "**/internal/contexts/**"
             - "**/internal/cpucache/**"
             - "**/internal/filelimit/**"

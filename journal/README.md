@@ -79,10 +79,13 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [fair-record-queues](fair-record-queues.md): keeping the backlog of a run with large records from delaying the others.
 - [raft-membership](raft-membership.md): a Raft id for each disk, configuration changes, and losing a majority.
 - [history-integrity](history-integrity.md): never continuing from steps that a rollback discarded.
+- [replica-copies](replica-copies.md): raising the rate of a checkpoint as far as the latency of runs allows.
+- [archive](archive.md): increments of every run in a bucket, and the design for offloading old steps.
 - [backup](backup.md): copying a run consistently while it advances.
 
 ## Storing and reading records
 
+- [sealed-segments](sealed-segments.md): why finished steps stay in Pebble.
 - [record-store](record-store.md): key layout, compression and write amplification.
 - [scrubbing](scrubbing.md): finding corruption without a read, comparing replicas that keep changing, and pacing.
 - [idle-spans](idle-spans.md): storing, reading and backing up idle steps and deltas.

@@ -46,7 +46,8 @@ spec:
             - --tls-ca=/etc/outstep/client/ca.pem
             - --tls-cert=/etc/outstep/server/tls.crt
             - --tls-key=/etc/outstep/server/tls.key
-          envFrom: [{configMapRef: {name: outstep}}]
+          # The secret may have OUTSTEP_ARCHIVE and the AWS variables of docs/operations/backup.md.
+          envFrom: [{configMapRef: {name: outstep}}, {secretRef: {name: outstep-archive, optional: true}}]
           env:
             - name: NODE_ID
               valueFrom:

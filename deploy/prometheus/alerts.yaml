@@ -99,3 +99,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Some replica has not been scrubbed for days; run outstep cluster scrub."
+      - alert: OutstepArchiveBehind
+        expr: min by (job) (outstep_cluster_archive_age_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive lacks steps that were saved over a minute ago; read outstep cluster status."

@@ -154,3 +154,15 @@ tests:
       - expr: *firing
         eval_time: 7d1h
         exp_samples: [{labels: '{alertname="OutstepScrubOverdue",job="stuck"}', value: 1}]
+
+  - name: the archive is behind unless only one server has lost track of it
+    interval: 1m
+    input_series:
+      - {series: 'outstep_cluster_archive_age_seconds{job="stuck",instance="a"}', values: 10+60x10}
+      - {series: 'outstep_cluster_archive_age_seconds{job="current",instance="a"}', values: 20+0x10}
+      - {series: 'outstep_cluster_archive_age_seconds{job="current",instance="b"}', values: 10+60x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m}
+      - expr: *firing
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="OutstepArchiveBehind",job="stuck"}', value: 1}]

@@ -584,6 +584,7 @@ components:
         time_fraction: {type: number, description: The estimated share of the run's time that the saved steps have taken}
         stalled_seconds: {type: number}
         usage: {type: object, additionalProperties: {type: number}}
+        archived_step: {type: [integer, "null"], description: "The archive can restore every step up to this one"}
         usage_incomplete: {type: boolean, description: "An earlier release limited the run to 256 usage names, which it has reached. An export has all usage."}
         first_step: {type: integer}
         pause_step: {type: integer, description: "The step at which every agent stops, or 0"}
@@ -751,6 +752,7 @@ components:
         map_version: {type: integer}
         replica_count: {type: integer}
         healing_delay_seconds: {type: number, description: 0 means never}
+        archive_age_seconds: {type: number, description: "The age of the oldest saved step that the archive may lack; 0 without one"}
         servers: {type: array, items: {$ref: "#/components/schemas/ServerHealth"}}
         shards: {type: array, items: {$ref: "#/components/schemas/ShardHealth"}}
     ServerHealth:

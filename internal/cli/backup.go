@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"outstep/internal/cli/atomicfile"
+	"outstep/internal/atomicfile"
 	"outstep/internal/pb"
 	"outstep/internal/server/backup"
 	"outstep/internal/storage/backupfile"

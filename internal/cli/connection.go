@@ -50,6 +50,8 @@ type connectionFlags struct {
 	// createsDirectory permits a new data directory, which gets shardCount shards. Only restore sets them.
 	createsDirectory bool
 	shardCount       int
+	// archive, if set, replaces the cluster. See registerArchive.
+	archive archiveFlag
 
 	// serversClient is the client for --servers. It lasts as long as the command, and so do the addresses it learns.
 	serversClient *client.Client
@@ -157,7 +159,13 @@ func (flags *connectionFlags) useRun(
 	if err := settings.ValidateRunName(reference.ID); err != nil {
 		return inputError{err}
 	}
-	return flags.useConnection(ctx, func(ctx context.Context, opened connection) error {
+	useConnection := flags.useConnection
+	if flags.archive.bucket != nil {
+		useConnection = func(ctx context.Context, use func(context.Context, connection) error) error {
+			return flags.useArchivedRun(ctx, reference.ID, use)
+		}
+	}
+	return useConnection(ctx, func(ctx context.Context, opened connection) error {
 		status, err := opened.GetRun(ctx, reference)
 		if err != nil {
 			return err
@@ -168,7 +176,12 @@ func (flags *connectionFlags) useRun(
 
 // bindRun makes command connect to a cluster and call execute with the run that its first argument names.
 func bindRun(command *cobra.Command, execute func(context.Context, openRun) error) *cobra.Command {
-	var flags connectionFlags
+	return new(connectionFlags).bindRun(command, execute)
+}
+
+func (flags *connectionFlags) bindRun(
+	command *cobra.Command, execute func(context.Context, openRun) error,
+) *cobra.Command {
 	flags.register(command)
 	command.ValidArgsFunction = cobra.NoFileCompletions
 	command.RunE = func(command *cobra.Command, arguments []string) error {

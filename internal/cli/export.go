@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/cli/atomicfile"
+	"outstep/internal/atomicfile"
 	"outstep/internal/cli/export"
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/projection"
@@ -100,6 +100,8 @@ func newExportCommand() *cobra.Command {
 	}
 	var connection connectionFlags
 	connection.register(command)
+	connection.registerArchive(command)
+	command.MarkFlagsMutuallyExclusive("archive", "follow")
 	command.ValidArgsFunction = cobra.NoFileCompletions
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if options.isFollowing {

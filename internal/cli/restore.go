@@ -22,13 +22,12 @@ func init() { registerCommand(newRestoreCommand) }
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Create a run from a backup",
-		Long: `Create a run from a backup, in a cluster of any layout or in a new or existing data directory.
+		Use:   "restore (FILE | --archive URL (ID | --all))",
+		Short: "Create a run from a backup or an archive",
+		Long: `Create a run from a backup or an archive, in a cluster of any layout or in a data directory, new or not.
 
 The run keeps its id, which must be unused. An unfinished run is restored as paused, so no model is called.`,
 		GroupID: groupControl,
-		Args:    cobra.ExactArgs(1),
 	}
 	flags := connectionFlags{createsDirectory: true}
 	flags.register(command)
@@ -37,8 +36,22 @@ The run keeps its id, which must be unused. An unfinished run is restored as pau
 	command.PreRunE = func(*cobra.Command, []string) error {
 		return checkRange("shards", cmp.Or(flags.shardCount, 1), 1, replica.MaxShardCount)
 	}
-	isCheck := command.Flags().Bool("check", false, "only check that the file is complete, intact and consistent")
+	isCheck := command.Flags().Bool("check", false, "only check that the backup is complete, intact and consistent")
+	var archive archiveFlag
+	archive.register(command, "restore the newest run with the id ID from the archive at `URL`")
+	restoresAll := command.Flags().Bool("all", false, "with --archive, restore every run that was not deleted")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if *restoresAll && (archive.bucket == nil || len(arguments) > 0) {
+			return errors.New("--all needs --archive, and takes no id")
+		} else if *restoresAll {
+			return nil
+		}
+		return cobra.ExactArgs(1)(command, arguments)
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if archive.bucket != nil {
+			return restoreArchivedRuns(command, archive, &flags, arguments, *isCheck)
+		}
 		path := arguments[0]
 		info, err := os.Stat(path)
 		if err != nil {
@@ -66,21 +79,22 @@ The run keeps its id, which must be unused. An unfinished run is restored as pau
 			return err
 		}
 		return flags.useConnection(command.Context(), func(ctx context.Context, opened connection) error {
-			return restoreRun(ctx, command, opened, header.GetRun().GetName(), func(body io.Writer) error {
-				_, err := io.Copy(newTransferMeter(body, func(size string) {
-					command.PrintErrf("Sent %s of %s.\n", size, humanize.IBytes(uint64(info.Size())))
-				}), io.NewSectionReader(file, 0, info.Size()))
-				return err
-			})
+			content := io.NewSectionReader(file, 0, info.Size())
+			return restoreRun(ctx, command, opened, header.GetRun().GetName(), content)
 		})
 	}
 	return command
 }
 
 func restoreRun(
-	ctx context.Context, command *cobra.Command, opened connection, id string, writeFile func(io.Writer) error,
+	ctx context.Context, command *cobra.Command, opened connection, id string, file *io.SectionReader,
 ) error {
-	restored, err := opened.RestoreRun(ctx, id, writeFile)
+	restored, err := opened.RestoreRun(ctx, id, func(body io.Writer) error {
+		_, err := io.Copy(newTransferMeter(body, func(size string) {
+			command.PrintErrf("Sent %s of %s.\n", size, humanize.IBytes(uint64(file.Size())))
+		}), io.NewSectionReader(file, 0, file.Size()))
+		return err
+	})
 	if client.HasCode(err, api.CodeInvalidArgument) {
 		return inputError{err}
 	}

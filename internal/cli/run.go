@@ -120,7 +120,7 @@ func (run *localRun) execute(ctx context.Context) error {
 		return err
 	}
 	if status.HasEnded() {
-		return cmp.Or(run.printSummary(status, nil), checkCompleted(status))
+		return cmp.Or(run.waitUntilArchived(ctx, status), run.printSummary(status, nil), checkCompleted(status))
 	}
 	return run.followRun(ctx, status)
 }
@@ -237,7 +237,8 @@ func (run *localRun) finishRun(ctx context.Context, meter *progressMeter, interr
 	run.cluster.StopWorkers(ctx)
 	status, err := run.client.GetRun(ctx, meter.latest.RunReference)
 	if err == nil {
-		err = run.printSummary(status, meter.buildSummaryRows(run.Spec.GetModel()))
+		rows := meter.buildSummaryRows(run.Spec.GetModel())
+		err = cmp.Or(run.waitUntilArchived(ctx, status), run.printSummary(status, rows))
 	}
 	if err != nil {
 		return cmp.Or(interruption, err)

@@ -17,8 +17,12 @@ func newRunsCommand() *cobra.Command {
 	var flags connectionFlags
 	var selection runSelection
 	flags.register(command)
+	flags.registerArchive(command)
 	selection.register(command, true)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if flags.archive.bucket != nil {
+			return printArchivedRuns(command, flags.archive, &selection, *asJSON)
+		}
 		return flags.useConnection(command.Context(), func(ctx context.Context, opened connection) error {
 			runs, err := selection.findRuns(ctx, opened.Client)
 			if err != nil {

@@ -64,17 +64,19 @@ func (selection *runSelection) findRuns(ctx context.Context, cluster *client.Cli
 		if err != nil {
 			return nil, err
 		}
-		return slices.DeleteFunc(list.Runs, func(run *api.RunStatus) bool {
-			return slices.ContainsFunc(selection.labels, func(label [2]string) bool {
-				value, exists := run.Labels[label[0]]
-				return !exists || value != label[1]
-			})
-		}), nil
+		return slices.DeleteFunc(list.Runs, selection.lacksLabel), nil
 	}
 	runs := make([]*api.RunStatus, len(selection.ids))
 	return runs, forEachRun(selection.ids, func(index int, id string) (err error) {
 		runs[index], err = cluster.GetRun(ctx, api.RunReference{ID: id})
 		return err
+	})
+}
+
+func (selection *runSelection) lacksLabel(run *api.RunStatus) bool {
+	return slices.ContainsFunc(selection.labels, func(label [2]string) bool {
+		value, exists := run.Labels[label[0]]
+		return !exists || value != label[1]
 	})
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -45,6 +46,8 @@ SIGTERM hands over leadership and stops.`,
 	var security securityFlags
 	security.register(command)
 	(*originsFlag)(&config.AllowedOrigins).register(command)
+	var archive archiveFlag
+	archive.register(command, archiveWriteUsage+" (or $"+archiveVariable+")")
 	flags := command.Flags()
 	flags.Uint64Var(&config.NodeID, "id", 0, "this server's id `N` in --peers")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "keep this server's replicas in `DIR`")
@@ -91,6 +94,13 @@ SIGTERM hands over leadership and stops.`,
 		if len(config.AllowedOrigins) > 0 && config.Security.Token == "" {
 			return newInputError("--allow-origin needs a token; set %s or --token-file", tokenVariable)
 		}
+		// A local cluster passes the flag on, and the temporary one of a reading command must not write the archive.
+		if url := os.Getenv(archiveVariable); url != "" && archive.bucket == nil && !config.IsSupervised {
+			if err := flags.Set("archive", url); err != nil {
+				return newInputError("%s: %w", archiveVariable, err)
+			}
+		}
+		config.Archive = archive.bucket
 		config.SubmitScenario = newScenarioSubmitter(config.Peers[config.NodeID], config.Security)
 		flushLog := logbuffer.Install()
 		defer flushLog()

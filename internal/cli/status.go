@@ -97,6 +97,9 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 	if status.Activity != nil {
 		rows = append(rows, []string{"Warning", status.Activity.CacheWarning})
 	}
+	if status.ArchivedStep != nil {
+		rows = append(rows, []string{"Archived", fmt.Sprint("up to step ", *status.ArchivedStep)})
+	}
 	if status.PauseStep > 0 {
 		rows = append(rows, []string{"Pause step", fmt.Sprint(status.PauseStep)})
 	}

@@ -21,6 +21,7 @@ func init() { registerCommand(newUpCommand) }
 type localClusterFlags struct {
 	security               securityFlags
 	origins                originsFlag
+	archive                archiveFlag
 	config                 localcluster.Config
 	workerCount, slotCount int
 }
@@ -29,6 +30,7 @@ type localClusterFlags struct {
 func (local *localClusterFlags) register(command *cobra.Command, defaultWorkerCount int) {
 	local.security.register(command)
 	local.origins.register(command)
+	local.archive.register(command, archiveWriteUsage)
 	flags := command.Flags()
 	flags.StringVar(&local.config.Directory, "data-dir", defaultDataDirectory, "keep records and logs in `DIR`")
 	addListenFlag(command, &local.config.Listen)
@@ -48,7 +50,7 @@ func (local *localClusterFlags) startServers(ctx context.Context) (*localcluster
 		return nil, security, err
 	}
 	local.config.SecurityFlags, local.config.GenerateToken = local.security.formatArguments(), security.Token == ""
-	local.config.ServerFlags = local.origins.formatArguments()
+	local.config.ServerFlags = append(local.origins.formatArguments(), local.archive.formatArguments()...)
 	cluster, err := localcluster.Start(ctx, local.config)
 	if err == nil {
 		security.Token = cmp.Or(security.Token, cluster.GeneratedToken)

@@ -67,7 +67,10 @@ This calls no model, so it is free and works for nondeterministic models. Exit s
 		check.steps, err = parseStepRange(*steps)
 		return cmp.Or(err, checkRange("slots", check.slotCount, 1, worker.MaxSlotCount))
 	}
-	return bindRun(command, check.execute)
+	connection := new(connectionFlags)
+	connection.bindRun(command, check.execute)
+	connection.registerArchive(command)
+	return command
 }
 
 func (check *verification) execute(ctx context.Context, run openRun) error {

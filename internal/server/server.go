@@ -29,6 +29,7 @@ import (
 	"outstep/internal/server/scrub"
 	"outstep/internal/server/shardserver"
 	"outstep/internal/server/tokens"
+	"outstep/internal/storage/objectstore"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
@@ -55,6 +56,8 @@ type Config struct {
 	// QuorumRecoveryDelay is as in placement.Config.
 	QuorumRecoveryDelay time.Duration
 	Security            transport.Security
+	// Archive is nil unless the runs are archived.
+	Archive objectstore.Bucket
 	// FS defaults to the operating system's file system.
 	FS     vfs.FS
 	Tuning Tuning
@@ -129,6 +132,11 @@ func Run(ctx context.Context, config Config) error {
 	rpc.RegisterRegionServiceServer(grpcServer, &regionserver.Service{})
 	rpc.RegisterLookupServiceServer(grpcServer, query.LookupService{Cluster: cluster})
 	rpc.RegisterScrubServiceServer(grpcServer, scrubber)
+	archiveService := newArchiveService(config, cluster, host.GetHandle(0), router)
+	if archiveService != nil {
+		rpc.RegisterArchiveServiceServer(grpcServer, archiveService)
+		go archiveService.Run(nodeCtx)
+	}
 	go func() { stopNode(grpcServer.Serve(listener.GRPC)) }()
 
 	authenticator := httpapi.Authenticator{Security: config.Security, Tokens: tokens.NewCache(cluster.ListTokens)}
@@ -136,7 +144,7 @@ func Run(ctx context.Context, config Config) error {
 		Handler: limitConnections(authenticator, httpapi.NewHandler(httpapi.Config{
 			Cluster: cluster, Authenticator: authenticator, IsReady: host.IsReady, Dashboard: dashboard.NewHandler(),
 			GetIdentity: host.GetIdentity, Scrubber: scrubber, IsSupervised: config.IsSupervised,
-			AllowedOrigins: config.AllowedOrigins, SubmitScenario: config.SubmitScenario,
+			AllowedOrigins: config.AllowedOrigins, SubmitScenario: config.SubmitScenario, Archive: archiveService,
 		})),
 		ConnContext:       transport.WithSocket,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,

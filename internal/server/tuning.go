@@ -4,6 +4,7 @@ import (
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
+	"outstep/internal/server/archive"
 	"outstep/internal/server/coordinatorserver"
 	"outstep/internal/storage/replica"
 )
@@ -12,6 +13,7 @@ import (
 // Each zero field selects its default. It is the value of the hidden flag --tuning, and no stable interface.
 type Tuning struct {
 	Coordinator coordinatorserver.Tuning
+	Archive     archive.Tuning
 	Replica     replica.Tuning
 }
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"outstep/internal/cli/atomicfile"
+	"outstep/internal/atomicfile"
 	"outstep/internal/contexts"
 )
 

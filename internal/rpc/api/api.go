@@ -77,6 +77,8 @@ type RunStatus struct {
 	MaxAgents   int  `json:"max_agents,omitzero"`
 	LivingCount *int `json:"living_count,omitzero"`
 
+	// ArchivedStep is the step up to which the archive can restore the run, or nil.
+	ArchivedStep *world.Step `json:"archived_step"`
 	// IsUsageIncomplete is set if Usage may lack names, because an earlier release has created the run.
 	IsUsageIncomplete bool `json:"usage_incomplete"`
 	// IdleSteps, ReusedSteps and SkippedSteps are the disjoint parts of SavedSteps that took no call.

@@ -93,6 +93,8 @@ type ClusterHealth struct {
 	HealingDelaySeconds float64        `json:"healing_delay_seconds"`
 	Servers             []ServerHealth `json:"servers"`
 	Shards              []ShardHealth  `json:"shards"`
+	// ArchiveAgeSeconds is 0 without an archive.
+	ArchiveAgeSeconds float64 `json:"archive_age_seconds"`
 }
 
 // CountMovingShards returns the number of moves in progress.

@@ -27,6 +27,15 @@ func IsSameHistory(a, b string) bool {
 	return a == b || min(len(a), len(b)) == rewindIDLength && a[:rewindIDLength] == b[:rewindIDLength]
 }
 
+// HasSameRecords compares an earlier and a later value of HistoryHeader for one selection, however far apart. Unlike
+// IsSameHistory, it ignores a rewind that has kept the selected steps.
+func HasSameRecords(earlier, later string) bool {
+	if len(later) <= rewindIDLength || len(earlier) < rewindIDLength {
+		return earlier[:min(len(earlier), rewindIDLength)] == later
+	}
+	return earlier[rewindIDLength:] == later[rewindIDLength:]
+}
+
 // CompressionWindowBytes is the Zstandard window of a compressed scan.
 const CompressionWindowBytes = 256 << 10
 

@@ -21,6 +21,8 @@ func BuildMetrics(health *api.ClusterHealth) prometheus.Gatherer {
 	setGauge("tolerated_failures", "Further server failures that every shard survives; -1 if one has no majority.",
 		health.ToleratedFailures)
 	setGauge("moving_shards", "Shards whose replicas are moving to other servers.", health.CountMovingShards())
+	setGauge("archive_age_seconds", "The age of the oldest saved step that the archive may lack; 0 without one.",
+		int(health.ArchiveAgeSeconds))
 	corruptCount, conflictCount := 0, 0
 	for _, shard := range health.Shards {
 		corruptCount += len(shard.CorruptReplicas)

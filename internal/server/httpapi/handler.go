@@ -14,6 +14,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
+	"outstep/internal/server/archive"
 	"outstep/internal/server/feed"
 	"outstep/internal/server/query"
 	"outstep/internal/server/scrub"
@@ -23,6 +24,8 @@ import (
 type Config struct {
 	Cluster  *query.Cluster
 	Scrubber *scrub.Scrubber
+	// Archive is nil without --archive.
+	Archive *archive.Service
 	Authenticator
 	IsReady     func() bool
 	GetIdentity func() transport.Identity

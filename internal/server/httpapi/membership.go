@@ -46,7 +46,9 @@ func (handler *handler) assessCluster(ctx context.Context) (*api.ClusterHealth, 
 	if view.GetMap() == nil {
 		return nil, newError(api.CodeUnavailable, "this server has not joined a cluster yet")
 	}
-	return health.AssessCluster(view, handler.Cluster.GetRouting(), handler.Scrubber.GetStates()), nil
+	assessment := health.AssessCluster(view, handler.Cluster.GetRouting(), handler.Scrubber.GetStates())
+	health.AddArchiveStatus(assessment, handler.Archive.GetStatus())
+	return assessment, nil
 }
 
 func (handler *handler) serveClusterHealth(writer http.ResponseWriter, request *http.Request) error {

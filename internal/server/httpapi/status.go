@@ -88,7 +88,14 @@ func (handler *handler) getStatus(ctx context.Context, run *pb.Run) (*api.RunSta
 	if isPauseDue || run.HasLostCompletion(progress) {
 		run = handler.requestHistoryCheck(ctx, run)
 	}
-	return buildStatus(run, progress, inconsistency, handler.getActivity(ctx, run.GetUid())), nil
+	result := buildStatus(run, progress, inconsistency, handler.getActivity(ctx, run.GetUid()))
+	result.ArchivedStep = handler.Archive.GetArchivedStep(run, result.MinStep)
+	return result, nil
+}
+
+// BuildStoredStatus returns the status of a run that no coordinator executes.
+func BuildStoredStatus(run *pb.Run, progress *pb.Progress) *api.RunStatus {
+	return buildStatus(run, progress, nil, nil)
 }
 
 // requestHistoryCheck returns the paused entry of a run that has lost steps, or run if the coordinator has not paused

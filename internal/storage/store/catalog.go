@@ -69,6 +69,17 @@ func (store *Store) GetRun(name string) (found *pb.Run, err error) {
 	return found, err
 }
 
+// WasDropped reports whether the shard has applied the deletion of a run.
+func (store *Store) WasDropped(uid world.RunUID) (wasDropped bool, err error) {
+	err = store.useDatabase(func(database *pebble.DB) (err error) {
+		if wasDropped, err = hasKey(database, appendRunKey(nil, prefixDropped, uid)); wasDropped {
+			err = store.verifyKeys(makeKeyRange(appendRunKey(nil, prefixDropped, uid)))
+		}
+		return err
+	})
+	return wasDropped && err == nil, err
+}
+
 // ListRuns returns the catalog in UID order, staging and deleting runs included.
 func (store *Store) ListRuns() (runs []*pb.Run, err error) {
 	err = store.useDatabase(func(*pebble.DB) error {

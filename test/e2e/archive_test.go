@@ -1,0 +1,195 @@
+package e2e
+
+import (
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
+)
+
+// startArchivedCluster writes an increment of each run every 200 ms, and ends one at 4 KiB.
+func startArchivedCluster(t *testing.T, url string, shardCount int) *cluster {
+	const tuning = `{"Archive":{"Interval":200000000,"MaxIncrementBytes":4096}}`
+	return startCluster(t, localcluster.Config{
+		ShardCount: shardCount, WorkerCount: 1, SlotCount: 32,
+		ServerFlags: []string{"--archive", url, "--tuning", tuning},
+	})
+}
+
+func (run *run) waitUntilArchived(minStep int) (archivedStep int) {
+	waitUntil(run.t, fmt.Sprint("step ", minStep, " is archived"), func() bool {
+		status, body := run.cluster.fetchPath(run.t, "/v1/runs/"+run.id)
+		step := parseJSON[struct {
+			ArchivedStep *int `json:"archived_step"`
+		}](run.t, body).ArchivedStep
+		if status == http.StatusOK && step != nil {
+			archivedStep = *step
+		}
+		return step != nil && archivedStep >= minStep
+	})
+	return archivedStep
+}
+
+func listObjects(t *testing.T, directory string) (keys []string) {
+	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(key string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			keys = append(keys, key)
+		}
+		return err
+	}))
+	return keys
+}
+
+func TestArchiveRestoresARunAfterTheLossOfAllServers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	for name, setting := range map[string]string{"fixed": "max_skew: 6", "births": "max_agents: 100000\nmax_skew: 6"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkRestoreAfterLoss(t, "file://"+t.TempDir(), setting, name == "births")
+		})
+	}
+}
+
+// checkRestoreAfterLoss has a town with idle steps and inputs, whose coordinator is killed twice before the loss.
+func checkRestoreAfterLoss(t *testing.T, url, setting string, hasBirths bool) {
+	const agentCount, stepCount = 12, 80
+	var stepLimit atomic.Int64
+	model := startInputModel(t, hasBirths, func(call *call) {
+		waitUntil(t, "the step is allowed", func() bool {
+			return int64(call.Step) <= stepLimit.Load() || call.request.Context().Err() != nil
+		})
+	})
+	path := model.writeScenario(t, stepCount, buildAgentLines(agentCount)...)
+	addSettings(t, path, setting)
+	lost := startArchivedCluster(t, url, 3)
+	original := lost.submitRun(t, path)
+	var archivedStep int
+	for round := range 3 {
+		original.runCommand("send", "--all", fmt.Sprint(round))
+		archivedStep = original.waitUntilArchived(int(stepLimit.Add(15)) - 5)
+		if round < 2 {
+			_, body := lost.fetchPath(t, "/v1/cluster")
+			leaderID := parseJSON[struct{ Shards []struct{ Leader int } }](t, body).Shards[0].Leader
+			leader := lost.Servers[max(leaderID, 1)-1]
+			stepLimit.Add(5)
+			leader.Kill()
+			require.NoError(t, leader.Restart())
+			waitUntil(t, "the server is ready", func() bool {
+				response, err := http.Get("http://" + leader.Address + "/readyz")
+				return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+			})
+		}
+	}
+	steps := fmt.Sprint("--steps=:", archivedStep)
+	history, inputs := original.exportAllFields(steps), original.fetchBody("/inputs")
+	stepLimit.Store(stepCount - 20)
+	lost.Kill()
+
+	restored := &run{t, startCluster(t, localcluster.Config{ShardCount: 2, WorkerCount: 1, SlotCount: 32}), original.id}
+	restored.cluster.startCommand(t, "restore", "--archive", url, "--all").requireExit(0, "which is paused")
+	require.Equal(t, history, restored.exportAllFields(steps))
+	require.Equal(t, inputs, restored.fetchBody("/inputs"))
+	stepLimit.Store(stepCount)
+	restored.runCommand("resume")
+	exported, _ := restored.requireDeliveries()
+	restored.requireReplay(path, exported)
+}
+
+func TestArchiveFollowsARewind(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	local, url := newBudgetedRun(t), "file://"+t.TempDir()
+	completeRun := func(arguments ...string) {
+		startOutstep(t, append(arguments, "--data-dir", local.directory, "--shards", "3", "--workers", "1",
+			"--set", "max_skew=1", "--archive", url)...).requireExit(0)
+	}
+	earlier := t.TempDir()
+	completeRun("run", local.path, "--set", "steps=2")
+	require.NoError(t, os.CopyFS(earlier, os.DirFS(local.directory)))
+	completeRun("run", local.path, "--set", "steps=10")
+	discarded := runOutstep(t, "export", "town", "--archive", url)
+	for _, server := range []string{"server-1", "server-2", "server-3"} {
+		path := filepath.Join(local.directory, server, "shard-1")
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, os.Rename(filepath.Join(earlier, server, "shard-1"), path))
+	}
+	local.startCommand("rewind").requireExit(0)
+	completeRun("run", local.path)
+
+	exported := local.startCommand("export").requireExit(0)
+	require.False(t, strings.HasPrefix(exported, discarded), "the repeated steps have other responses")
+	require.Equal(t, exported, runOutstep(t, "export", "town", "--archive", url))
+	runOutstep(t, "verify", "town", "--archive", url)
+}
+
+func TestArchiveSurvivesAnOutageAndNamesEachLostObject(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "archive")
+	url := "file://" + directory
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	cluster := startArchivedCluster(t, url, 1)
+	hasArchiveProblem := func() bool {
+		_, body := cluster.fetchPath(t, "/v1/cluster/health")
+		return strings.Contains(body, "the archive is unreachable") && strings.Contains(body, `"degraded"`)
+	}
+	path := startModel(t, respondRandomly).writeScenario(t, 10, buildAgentLines(10)...)
+	deleted, kept := cluster.submitRun(t, path), cluster.submitRun(t, path)
+	deletedExport := deleted.waitAndExport()
+	waitUntil(t, "the cluster is degraded", hasArchiveProblem)
+	require.Contains(t, kept.fetchBody(""), `"archived_step":null`)
+
+	require.NoError(t, os.Remove(directory))
+	deleted.waitUntilArchived(10)
+	kept.waitUntilArchived(10)
+	waitUntil(t, "the cluster is not degraded", func() bool { return !hasArchiveProblem() })
+	deleted.runCommand("delete", "--yes")
+	waitUntil(t, "the deletion is archived", func() bool {
+		return !strings.Contains(runOutstep(t, "runs", "--archive", url), deleted.id+" ")
+	})
+	cluster.Kill()
+	require.Contains(t, runOutstep(t, "runs", "--archive", url), kept.id)
+	require.Equal(t, deletedExport, runOutstep(t, "export", deleted.id, "--archive", url))
+
+	checkedCount := 0
+	for _, key := range listObjects(t, directory) {
+		if !strings.Contains(key, "/records-") {
+			continue
+		}
+		file := filepath.Join(directory, key)
+		content, err := os.ReadFile(file)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(file, content[1:], 0o600))
+		var messages string
+		for _, id := range []string{deleted.id, kept.id} {
+			check := startOutstep(t, "restore", id, "--archive", url, "--check")
+			waitUntil(t, "the check has ended", check.hasExited)
+			messages += check.stderr.String()
+		}
+		if checkedCount += strings.Count(messages, key+": its content is damaged"); checkedCount > 0 {
+			break
+		}
+		require.NoError(t, os.WriteFile(file, content, 0o600)) // A failed increment has left it.
+	}
+	require.Equal(t, 1, checkedCount)
+}
+
+func TestArchiveURLsAreChecked(t *testing.T) {
+	t.Parallel()
+	for url, message := range map[string]string{
+		"/tmp/archive": "file:///ABSOLUTE/PATH", "file://archive": "file:///ABSOLUTE/PATH",
+		"s3://key:secret@bucket": "AWS_ACCESS_KEY_ID",
+	} {
+		startOutstep(t, "runs", "--archive", url).requireExit(2, message)
+	}
+	startOutstep(t, "runs", "--archive", "file://"+t.TempDir()).requireExit(1, "the URL has no archive")
+	startOutstep(t, "restore", "--all").requireExit(2, "--all needs --archive")
+}
