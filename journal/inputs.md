@@ -51,7 +51,9 @@ records depend on, and the comparison of lineages refuses a shorter list. Reader
 of its generation, which exposes a shard that returns with a step computed before the input. The rewind goes to a lower bound of the lowest
 clock at the time of the lost input: exact if inputs are frequent, and otherwise up to `max_skew` steps lower than necessary.
 
-**Each key is its own digest bucket,** so reads, scrubs and repairs need no new code. An input takes four keys and four digests.
+**Each key is its own digest bucket,** so reads, scrubs and repairs need no new code. An input takes four keys and four digests. They
+are outside the run's total of digests, because the check of messages sums that total, and would then read 4 x 10^7 digests. So an index
+key that is lost together with its digest goes unnoticed until `verify`. A total for each range of steps would close that.
 
 **A backup** needs the inputs before its cut, and all that precede its newest record. A scan that moves to another replica sees newer
 records, so the backup first reads the clocks, then the inputs, and then only the records up to those clocks.
@@ -61,3 +63,14 @@ records, so the backup first reads the clocks, then the inputs, and then only th
 **`min_step_duration` and a lowered `max_skew`** are the same step cap. The scoreboard keeps the highest `max_skew` that the run has had,
 so saved steps stay valid in a load, a backup and a read. Raising it beyond that loads the run again. The pace counts from a step's first
 call or derivation, and not from a schedule, so a town that was held up does not rush afterwards.
+
+## What the simulation found
+
+Its seeds add inputs and changing limits to every other kind, and it catches 13 planted bugs. No seed has found a fault in acceptance or
+delivery. Three were in the step cap:
+
+- A lowered `max_skew` kept a released step if its agent had any call, even a canceled one of the step before.
+- It also kept guesses that were queued, since those are not released.
+- After a load, the pace took the bound of `param_changes` for the highest step that had begun, and so counted from the allowance.
+
+One more was in births: after a rollback, saving a birth again canceled the surviving call of the child.

@@ -48,7 +48,11 @@ func TestRecordWithRemoteEffectsRoundTrips(t *testing.T) {
 		Send:         world.SentMessages{}.AppendMessage(3, []byte("[]")).AppendMessage(0, nil),
 		InboxBacklog: world.MessageKey{AgentStep: world.AgentStep{Agent: 2, Step: 5}, SendIndex: 99},
 		ZeroCounters: 1<<63 | 2,
-		Idle:         world.IdlePeriod{SourceStep: 9, LastStep: 12, ElapsedStepCount: 3, Wake: world.WakeOnMessage},
+		Inputs: world.InputReceipt{
+			RequiredCount: 300, Digest: 1 << 63,
+			Backlog: world.InputCursor{InputKey: world.InputKey{Step: 7, Index: 299}, BirthStep: 8},
+		},
+		Idle: world.IdlePeriod{SourceStep: 9, LastStep: 12, ElapsedStepCount: 3, Wake: world.WakeOnMessage},
 	}
 	expected := `{"id":"ada","step":9,"x":0,"y":0,"public":null,"private":null,"output":null,` + attributesJSON +
 		`,"send":[{"to":"c{","body":[]},{"to":"ada","body":null}]}`

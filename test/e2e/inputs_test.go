@@ -286,8 +286,17 @@ func TestForksAndBackupsKeepTheInputsOfAScenario(t *testing.T) {
 
 func TestReuseCopiesOnlyStepsWithEqualInputs(t *testing.T) {
 	t.Parallel()
-	model := startInputModel(t, false, ignoreCall)
+	t.Run("fixed", func(t *testing.T) { checkReuseWithInputs(t, false) })
+	t.Run("births", func(t *testing.T) { checkReuseWithInputs(t, true) })
+}
+
+func checkReuseWithInputs(t *testing.T, hasBirths bool) {
+	t.Parallel()
+	model := startInputModel(t, hasBirths, ignoreCall)
 	path := model.writeScenario(t, 30, buildAgentLines(8)...)
+	if hasBirths {
+		addSettings(t, path, "max_agents: 10000")
+	}
 	lines := drawInputList(8, 30)
 	origin := getSharedCluster(t, 3).submitRun(t, path, "--set", writeInputList(t, path, lines...))
 	origin.runCommand("wait")
@@ -297,6 +306,7 @@ func TestReuseCopiesOnlyStepsWithEqualInputs(t *testing.T) {
 	fork.runCommand("verify")
 	require.Equal(t, origin.runCommand("export", "--steps=7:"), fork.runCommand("export", "--steps=7:"))
 	require.Len(t, model.getCalls(), callCount)
+	origin.runCommand("diff", fork.id)
 
 	isLate := func(line string) bool { return strings.Contains(line, `"step":2`) }
 	for name, changed := range map[string][]string{
@@ -308,6 +318,7 @@ func TestReuseCopiesOnlyStepsWithEqualInputs(t *testing.T) {
 		expected := origin.cluster.submitRun(t, forkPath, "--set", list).waitAndExport()
 		require.Equal(t, expected, reusing.waitAndExport(), name)
 		reusing.runCommand("verify")
+		fork.startCommand("diff", reusing.id).requireExit(1, "differ")
 	}
 }
 
