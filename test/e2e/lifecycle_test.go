@@ -80,7 +80,7 @@ func TestResubmissionRules(t *testing.T) {
 		run.startSubmit(path).requireExit(0, "already exists")
 
 		for _, setting := range []string{
-			"seed=1", "steps=1", "radius=9", "max_speed=3", "metric=chebyshev", "max_skew=2", "max_neighbors=1",
+			"seed=1", "steps=1", "radius=9", "max_speed=3", "metric=chebyshev", "lookahead=2", "max_neighbors=1",
 			"world.width=200",
 		} {
 			key, _, _ := strings.Cut(strings.TrimPrefix(setting, "world."), "=")
