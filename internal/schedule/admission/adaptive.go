@@ -82,7 +82,7 @@ func (controller *Adaptive) GetLimits() Limits {
 	limits.SpareCount = min(window/2, limits.SaturatingCount)
 	if controller.override.isOn() {
 		limits.MaxRunningCount = min(window, controller.override.concurrency)
-		limits.MaxAssignedCount, limits.SpareCount = 0, 0
+		limits.MaxAssignedCount, limits.SpareCount, limits.ToleratesRejections = 0, 0, true
 	} else if controller.throttle.isOn() {
 		controller.throttle.restrictLimits(&limits)
 	}

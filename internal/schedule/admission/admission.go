@@ -98,6 +98,8 @@ type Limits struct {
 	MeanSeconds float64
 	// IsFixed is set if a user has chosen MaxRunningCount, so that no call may exceed it.
 	IsFixed bool
+	// ToleratesRejections is set while most calls are presumed to be rejected at random, which is no outage.
+	ToleratesRejections bool
 	// HasQueue is set if there is evidence that calls wait at the endpoint.
 	HasQueue bool
 }

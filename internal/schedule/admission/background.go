@@ -165,9 +165,11 @@ func (throttle *throttle) dropLevel() {
 	background.testCount = failureSampleCount * dropGapRatio * (1/share - 0.75)
 	count, seconds := background.start.measureUntil(throttle.meter.latest)
 	factor := 1 - min(0.5, 2*share+2*rateStep)
+	// An outage since start would leave so few calls that the drop lasted for minutes.
+	minRate := max(throttle.getMinRate(), (1-share)*throttle.getLoad()/throttle.getRoundSeconds()/2)
 	throttle.level = level{
 		concurrency: max(1, factor*min(throttle.concurrency, throttle.kind.meanLoad.Value+1)),
-		rate:        factor * max(count/seconds, throttle.getMinRate()), rateEvidence: maxRateEvidence,
+		rate:        factor * max(count/seconds, minRate), rateEvidence: maxRateEvidence,
 	}
 }
 
@@ -197,7 +199,9 @@ func (throttle *throttle) testBackground(gap float64, wasSearching bool) {
 		background.cutCount, background.backoffCount, background.hasLimit = 0, 0, true
 		throttle.best.rateEvidence = throttle.rateEvidence
 	case isFarBelow && hasDescended && share > probeShare:
-		throttle.beginVerdict(share)
+		if throttle.beginVerdict(share); share > suspiciousShare {
+			throttle.dropLevel()
+		}
 	}
 }
 
@@ -215,7 +219,4 @@ func (throttle *throttle) beginVerdict(share float64) {
 	throttle.concurrency = max(throttle.concurrency, throttle.cutLoad)
 	throttle.rateEvidence = throttle.best.rateEvidence
 	throttle.isRising, throttle.outage.quotaSize, throttle.meter.anchor = !background.hasLimit, 0, throttle.meter.latest
-	if share > suspiciousShare {
-		throttle.dropLevel()
-	}
 }

@@ -35,7 +35,7 @@ type batchLimit struct {
 	endpointCount float64
 	// uncachedCount counts the successes since the latest one with evidence of a cache.
 	uncachedCount float64
-	// window is 0 without a cache. probedKnee is the knee at the start of the latest probe.
+	// window is 0 without a cache. probedKnee is the knee at the latest probe, or half of a higher one since.
 	window, probedKnee float64
 	isProbing          bool
 	// Calls that started before changeTime are ignored.
@@ -156,6 +156,7 @@ func (limit *batchLimit) finishRound(now time.Duration) {
 	}
 	// If the knee falls, either the probe was itself overloaded, or the server has become slower.
 	knee := math.Exp(recent.logRate.Value + limit.logBaseTime)
+	limit.probedKnee = max(limit.probedKnee, knee/2) // A probe under a throttle has measured too few calls.
 	limit.isProbing = needsFewerCalls || limit.roundCount >= limit.nextProbeRound ||
 		max(knee, InitialWindow/8) < probeLoad*limit.probedKnee
 	if limit.isProbing || wasProbing {

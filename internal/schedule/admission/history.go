@@ -26,6 +26,8 @@ type history struct {
 	// failedIndex is the highest index of a failure. The failures up to settledIndex have all been
 	// reported, because a call that started after the first such report has failed too. That was at reportIndex.
 	failedIndex, settledIndex, reportIndex int64
+	// reportLag is a decaying maximum of the starts between a call that failed and its report.
+	reportLag float64
 }
 
 func (history *history) addStart() {
@@ -43,6 +45,7 @@ func (history *history) setResult(index int64, result callResult) {
 // addFailure reports whether the call started after the last such failure had been reported.
 func (history *history) addFailure(index int64) (isNew bool) {
 	history.setResult(index, resultFailed)
+	history.reportLag = max(history.reportLag*(1-rateStep), float64(min(history.startCount-index, historySize/4)))
 	history.failedIndex, isNew = max(history.failedIndex, index), index > history.reportIndex
 	if isNew {
 		history.settledIndex, history.reportIndex = history.reportIndex, history.startCount
@@ -65,7 +68,9 @@ func (history *history) countAccepted(index int64) float64 {
 // Unlike the plain share of failures, it is not raised by an outage or a burst.
 func (history *history) measureFailureShare() float64 {
 	acceptedCount, failureCount, next, gap := 0.0, 0.0, resultAccepted, 0.0
-	for index := history.settledIndex; index > max(0, history.startCount-historySize); index-- {
+	// Workers report in batches, so in an outage any of the latest calls can look accepted.
+	lastIndex := min(history.settledIndex, history.startCount-int64(2*history.reportLag))
+	for index := lastIndex; index > max(0, history.startCount-historySize); index-- {
 		result := history.results[index%historySize]
 		if result == resultAccepted && next == resultFailed {
 			failureCount, gap = failureCount+1, 0

@@ -36,7 +36,10 @@ func (throttle *throttle) chooseKind(outcome pb.Outcome, load float64, wasSearch
 		isLow = load < mean
 		isPeak = !wasSearching && (excess > peakDeviations*math.Sqrt(mean) || isPeak && excess > peakDeviations)
 	}
-	switch isRejected := outcome != pb.Outcome_OUTCOME_FAILED; {
+	switch isRejected, best := outcome != pb.Outcome_OUTCOME_FAILED, &throttle.best; {
+	case wasPacing && wasSearching && best.isOn() && !best.isPacing() && throttle.background.hasLimit &&
+		load >= math.Round(best.concurrency): // A temporary limit on the rate has ended.
+		throttle.concurrency, evidence = load, best.rateEvidence
 	case isRejected && (isLow || load == 0):
 		evidence, kind.backoff = max(evidence, 0)+pacingEvidence, kind.backoff/2
 	case isPeak || !isRejected:

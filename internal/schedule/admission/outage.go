@@ -91,6 +91,10 @@ func (throttle *throttle) beginOutage(outcome pb.Outcome) {
 	switch {
 	case outage.count > 2 && count+2*math.Sqrt(count) < outage.firstSize: // A lower rate has got fewer calls through.
 		outage.count, outage.quotaSize, outage.minRate = -fewCallCount, 0, throttle.best.rate
+	case outage.count == 2 && count > 2*fewCallCount*max(fewCallCount, throttle.failedLoad) &&
+		math.Abs(count-outage.firstSize) > count/fewCallCount:
+		// A quota's intervals are alike, and waiting for another long one costs few failures.
+		outage.count, outage.firstSize, outage.minRate = 1, count, outage.before.rate
 	case outage.count > 1 && count >= fewCallCount && outcome != pb.Outcome_OUTCOME_FAILED:
 		throttle.rateEvidence = maxRateEvidence
 		outage.quotaSize = min(count, maxQuotaInterval.Seconds()*throttle.rate)

@@ -4,31 +4,44 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 )
 
 const (
-	// An interval has at least overrideRoundCount latencies and minOverrideSamples results.
-	overrideRoundCount, minOverrideSamples = 4, 16
-	// An override needs a share of rejections above minOverrideShare, and begins with minOverrideCount calls.
-	minOverrideShare, minOverrideCount = 0.6, 8
+	// An interval has at least one latency and minOverrideSamples results.
+	minOverrideSamples = 16
+	// An override begins with minOverrideCount calls, once a failure has followed minIsolatedShare of the successes.
+	minOverrideCount, minIsolatedShare = 8, 0.5
 	// An override must multiply the goodput by minOverrideGain.
 	minOverrideGain = 3
-	// After failed overrides, the next one waits for up to maxSkippedIntervals intervals.
+	// After failed overrides, the next one waits for up to maxSkippedIntervals intervals of fewCallCount successes.
 	maxSkippedIntervals = 32
+	// Up to maxBackgroundOdds failures for each success, background can take over.
+	maxBackgroundOdds = 1.5
 )
 
-// override replaces a throttle that has nearly stopped an endpoint which still rejects most calls.
+// override replaces a throttle that has nearly stopped an endpoint which still fails most calls.
 //
-// Random rejections at such a share come in series that look like outages, and too few calls succeed for background to
+// Random failures at such a share come in series that look like outages, and too few calls succeed for background to
 // recognize them. So minOverrideCount calls run unpaced as an experiment. A limit then accepts hardly more than before.
-// Otherwise the number doubles in each interval, as long as the rejections for each success stay alike.
+// Otherwise the number doubles in each interval, as long as the failures for each success stay alike.
 type override struct {
 	// concurrency is 0 while the throttle applies.
 	concurrency float64
 	// These describe the current interval.
 	startTime                  time.Duration
 	successCount, failureCount float64
-	// These are from the last interval under the throttle.
+	// isolatedShare is the share of the recent successes whose next call failed.
+	isolatedShare numeric.RunningMean
+	// successIndex, unless 0, is a success that isolatedShare does not include yet.
+	successIndex int64
+	// The calls up to onIndex began before the throttle was on. A limit accepts those of a burst in any order, so
+	// an isolated one counts only if the polls after it fail too.
+	onIndex          int64
+	hasIsolatedBurst bool
+	// acceptedCount calls were accepted before the override.
+	acceptedCount float64
+	// These are from the last interval under the throttle. baseGoodput is 0 once the experiment has succeeded.
 	baseGoodput, maxFailuresPerSuccess float64
 	// excessCount is a cumulative sum of the failures beyond maxFailuresPerSuccess.
 	excessCount float64
@@ -40,70 +53,127 @@ func (override *override) isOn() bool { return override.concurrency > 0 }
 
 // updateOverride takes every report, after the throttle has.
 func (controller *Adaptive) updateOverride(now time.Duration, end *End) {
-	override := &controller.override
+	override, throttle := &controller.override, &controller.throttle
 	switch {
-	case !controller.throttle.isOn():
+	case !throttle.isOn():
 		override.beginInterval(now)
+		override.isolatedShare, override.hasIsolatedBurst = numeric.RunningMean{}, false
+		override.onIndex = throttle.history.startCount
 		return
 	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED:
 		override.successCount++
 		override.excessCount = max(0, override.excessCount-override.maxFailuresPerSuccess)
 	case end.Outcome == pb.Outcome_OUTCOME_REJECTED, end.IsStepFailure,
-		override.isOn() && end.Outcome == pb.Outcome_OUTCOME_FAILED:
+		end.Outcome == pb.Outcome_OUTCOME_FAILED && !end.HasTimedOut:
 		override.failureCount++
 		override.excessCount++
 	}
-	seconds, latency := convertToSeconds(max(1, now-override.startTime)), controller.meanSeconds.Value
-	goodput := override.successCount / seconds
-	// Calls that are still running have been accepted.
-	isExcessive := override.excessCount > override.maxFailuresPerSuccess*float64(end.RunningCount+1)
-	switch {
-	case override.isOn() && (isExcessive || end.AcceptsNoCall):
-		override.endAndBackOff()
-	case override.successCount == 0, end.StepRetryAfter > 0, seconds < overrideRoundCount*(latency+negligibleSeconds),
-		override.successCount+override.failureCount < minOverrideSamples:
-		return
-	case !override.isOn():
-		// Under a quota, the accepted calls follow each other.
-		if 2*goodput*latency < minOverrideCount &&
-			controller.throttle.history.measureFailureShare() > minOverrideShare {
-			override.beginUnlessSkipped(goodput)
-		}
-	case goodput < minOverrideGain*override.baseGoodput || override.successCount < fewCallCount:
-		override.endAndBackOff()
-	case maxGain*override.failureCount < override.successCount: // The throttle's state is out of date.
-		override.concurrency = 0
-		controller.throttle.riseFrom(now, level{concurrency: goodput*latency + minWindow, rate: goodput})
-	default:
-		if override.concurrency == minOverrideCount { // This interval has measured far more calls than the last.
-			override.maxFailuresPerSuccess = override.getFailureBound()
-			override.baseGoodput = min(override.baseGoodput, 1/latency)
-		}
-		override.concurrency, override.backoffCount = 2*max(minOverrideCount, goodput*latency), 0
+	if override.isOn() {
+		controller.continueOverride(now, end)
+	} else {
+		controller.beginOverrideIfStopped(now, end)
 	}
-	override.beginInterval(now)
 }
 
 func (override *override) beginInterval(now time.Duration) {
 	override.startTime, override.successCount, override.failureCount = now, 0, 0
 }
 
-func (override *override) beginUnlessSkipped(goodput float64) {
-	switch {
-	case override.failureCount < 2*override.successCount:
-	case override.skipCount > 0:
-		override.skipCount--
-	default:
-		override.concurrency, override.baseGoodput, override.excessCount = minOverrideCount, goodput, 0
-		override.maxFailuresPerSuccess = override.getFailureBound()
-	}
+func (override *override) getGoodput(now time.Duration) float64 {
+	return override.successCount / convertToSeconds(max(1, now-override.startTime))
 }
 
 func (override *override) getFailureBound() float64 {
-	return minOverrideGain * override.failureCount / override.successCount
+	share := min(override.isolatedShare.Value+1.0/fewCallCount, restoredShare)
+	return minOverrideGain * max(share/(1-share), min(override.failureCount/override.successCount, 2*fewCallCount))
+}
+
+func (controller *Adaptive) beginOverrideIfStopped(now time.Duration, end *End) {
+	override, throttle := &controller.override, &controller.throttle
+	if override.sampleSuccess(&throttle.history); end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED {
+		override.successIndex = end.Snapshot.index
+	}
+	// Under a quota, the accepted calls follow each other.
+	if override.hasIsolatedBurst && throttle.outage.isActive && override.isolatedShare.SampleCount == 0 {
+		override.isolatedShare, override.hasIsolatedBurst = numeric.RunningMean{Value: 1, SampleCount: chanceCount + 1}, false
+	}
+	isStopped := override.isolatedShare.Value > minIsolatedShare && override.isolatedShare.SampleCount > chanceCount &&
+		override.successCount > 0 && override.failureCount >= max(chanceCount, override.successCount/2) &&
+		2*end.RunningCount <= minOverrideCount && throttle.retryAfter == 0
+	if isStopped && override.skipCount == 0 {
+		override.baseGoodput, override.excessCount = min(override.getGoodput(now), throttle.rate), 0
+		override.concurrency = max(minOverrideCount,
+			2*minOverrideGain*min(override.baseGoodput*controller.meanSeconds.Value, minOverrideCount/2))
+		override.maxFailuresPerSuccess = override.getFailureBound()
+		override.acceptedCount = throttle.history.countAccepted(throttle.history.startCount)
+		override.beginInterval(now)
+	} else if override.successCount >= fewCallCount ||
+		override.skipCount > 0 && throttle.outage.isActive && override.failureCount >= fewCallCount {
+		override.skipCount = max(0, override.skipCount-1)
+		override.beginInterval(now)
+	}
+}
+
+// sampleSuccess updates isolatedShare once the call after the latest success has started.
+func (override *override) sampleSuccess(history *history) {
+	index := override.successIndex
+	if index <= max(0, history.startCount-historySize+fewCallCount) || index >= history.startCount {
+		return
+	}
+	override.successIndex = 0
+	hasFailed := func(index int64) bool { return index > 0 && history.results[index%historySize] == resultFailed }
+	switch {
+	case index <= override.onIndex:
+		override.hasIsolatedBurst = override.hasIsolatedBurst || hasFailed(index-1) && hasFailed(index+1)
+	case !hasFailed(index + 1):
+		override.isolatedShare.AddSample(0, fewCallCount)
+	default: // Polls give few successes, so each counts again for each of the failures before it.
+		override.isolatedShare.AddSample(1, fewCallCount)
+		for earlier := index - 1; earlier >= index-chanceCount && hasFailed(earlier); earlier-- {
+			override.isolatedShare.AddSample(1, fewCallCount)
+		}
+	}
+}
+
+func (controller *Adaptive) continueOverride(now time.Duration, end *End) {
+	override, throttle, latency := &controller.override, &controller.throttle, controller.meanSeconds.Value
+	goodput, seconds := override.getGoodput(now), convertToSeconds(now-override.startTime)
+	load := goodput * latency
+	// Calls that are still running have been accepted.
+	isExcessive := override.excessCount > override.maxFailuresPerSuccess*float64(end.RunningCount+1)
+	if override.baseGoodput > 0 { // Under a limit, most running calls are about to fail.
+		acceptedCount := throttle.history.countAccepted(throttle.history.settledIndex) - override.acceptedCount
+		isExcessive = override.failureCount > override.maxFailuresPerSuccess*(max(0, acceptedCount)+1)
+	}
+	switch {
+	case isExcessive || end.AcceptsNoCall:
+		override.endAndBackOff()
+	case seconds < 2*(latency+negligibleSeconds) || override.successCount < fewCallCount ||
+		override.successCount+override.failureCount < minOverrideSamples:
+		return
+	case goodput < minOverrideGain*override.baseGoodput:
+		// The backoffs of the steps may have bounded the goodput. The next override then begins from a lower one.
+		if override.endAndBackOff(); minGain*override.failureCount < override.maxFailuresPerSuccess*override.successCount {
+			override.skipCount /= maxGain
+		}
+	case override.failureCount < maxBackgroundOdds*override.successCount:
+		share := override.failureCount / (override.failureCount + override.successCount)
+		override.concurrency, override.isolatedShare = 0, numeric.RunningMean{}
+		throttle.riseFrom(now, level{concurrency: load + minWindow, rate: goodput})
+		if throttle.cutIndex = throttle.history.startCount; share > minBackgroundShare {
+			throttle.beginVerdict(share)
+		}
+	default:
+		if override.baseGoodput > 0 { // This interval has measured far more calls than the last.
+			override.maxFailuresPerSuccess, override.baseGoodput = override.getFailureBound(), 0
+		}
+		override.concurrency, override.backoffCount = 2*max(minOverrideCount, load), 0
+	}
+	override.beginInterval(now)
 }
 
 func (override *override) endAndBackOff() {
-	override.backoffCount = min(3*override.backoffCount+1, maxSkippedIntervals)
 	override.concurrency, override.skipCount = 0, override.backoffCount
+	override.backoffCount = min(3*override.backoffCount+2, maxSkippedIntervals)
+	override.isolatedShare = numeric.RunningMean{}
 }

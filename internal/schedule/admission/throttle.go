@@ -18,7 +18,8 @@ const (
 	rateStep = 1.0 / 32
 	// A few calls measure little.
 	fewCallCount = 8
-	// maxSearchRounds bounds the latencies between two searches after rejections.
+	// maxSearchRounds bounds the latencies between two searches after rejections. Each search ends with a failure,
+	// so an endpoint that takes fewer than fewCallCount calls waits longer.
 	maxSearchRounds = 12
 	// Timers and batches of events may delay a start by pacingSlack without lowering the rate.
 	pacingSlack = 2 * time.Millisecond
@@ -158,6 +159,7 @@ func (throttle *throttle) restartAt(now time.Duration, next level) {
 	throttle.onTime = now
 	throttle.scheduleSearch(now)
 	throttle.meter.restartAt(now, throttle.history.countAccepted(throttle.history.startCount), next.rate)
+	throttle.background.start = throttle.meter.latest
 	throttle.failureCount = -1 // The next failure follows none.
 }
 
@@ -173,7 +175,11 @@ func (throttle *throttle) scheduleSearch(now time.Duration) {
 	minDelay := numeric.ConvertSeconds(fewCallCount * throttle.getRoundSeconds())
 	throttle.searchTime = now + max(now-throttle.onTime, minDelay)
 	if throttle.wasRejected {
-		maxDelay := numeric.ConvertSeconds(maxSearchRounds*throttle.getRoundSeconds()) + throttle.retryAfter
+		roundCount := float64(maxSearchRounds)
+		if throttle.cutLoad > minGain { // A single call may be all that a limit without a burst has shown.
+			roundCount *= min(max(1, fewCallCount/throttle.cutLoad), maxGain)
+		}
+		maxDelay := numeric.ConvertSeconds(roundCount*throttle.getRoundSeconds()) + throttle.retryAfter
 		throttle.searchTime = min(throttle.searchTime, now+maxDelay)
 	}
 }

@@ -38,6 +38,8 @@ type window struct {
 	delivery
 	// fastCount responses of negligible latency have raised the limit.
 	fastCount float64
+	// The latest waitedCount successes all look as if they had waited in a queue.
+	waitedCount float64
 	// current begins after settlingCount further calls.
 	current       round
 	settlingCount float64
@@ -144,7 +146,11 @@ func (window *window) observeSuccess(now time.Duration, end *End, seconds, meanS
 		goodput := (current.successCount + 1) / current.seconds
 		window.provisionalLimit = max(minWindow, goodput*window.getTarget(end.Timeout))
 	}
-	if !window.isSaturated {
+	if window.waitedCount++; !window.hasWaited(seconds) || seconds < meanSeconds {
+		window.waitedCount = 0
+	}
+	// Behind a queue, only a whole round may raise the limit, since that measures the queue too.
+	if !window.isSaturated && window.waitedCount < fewCallCount {
 		window.raiseLimit(end, seconds, weight)
 	}
 	window.countCall(end)
@@ -153,14 +159,18 @@ func (window *window) observeSuccess(now time.Duration, end *End, seconds, meanS
 // raiseLimit uses the goodput during one call, and so fills 20,000 slots in about two latencies.
 //
 // Fast responses prove nothing about slower calls that may follow, but a service that is always fast needs many
-// calls too. So they add one call for every fastResponsesPerCall, which bounds the share that they can make time out.
+// calls too. So they add a call for every 0.5 s of their latency, and at least one for every fastResponsesPerCall.
 func (window *window) raiseLimit(end *End, seconds, weight float64) {
 	target, count := window.getTarget(end.Timeout), window.successCount-end.Snapshot.successCount
 	if !window.hasWaited(seconds) {
 		target = max(target, burstTimeoutShare*convertToSeconds(end.Timeout))
 	}
 	weightedCount := (window.weightedCount - end.Snapshot.weightedCount) * (1 - chanceCount/count)
-	if limit := weightedCount / max(seconds, negligibleSeconds) * target; limit > window.limit {
+	limit := weightedCount / max(seconds, negligibleSeconds) * target
+	if seconds < negligibleSeconds { // Such rounds are short, so doubling in each is fast and shows a queue in time.
+		limit = min(limit, 2*float64(end.Snapshot.concurrency))
+	}
+	if limit > window.limit {
 		window.limit, window.provisionalLimit, window.isMeasured = limit, 0, true
 	}
 	isTypical := maxGain*count > float64(end.RunningCount)
@@ -169,7 +179,7 @@ func (window *window) raiseLimit(end *End, seconds, weight float64) {
 		if window.fastCount > trustedResponseCount {
 			weight = 1
 		}
-		window.limit += max(weight, 1.0/fastResponsesPerCall)
+		window.limit += max(weight, math.Sqrt(weight)/2, 1.0/fastResponsesPerCall)
 	}
 }
 

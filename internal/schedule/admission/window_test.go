@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,4 +70,26 @@ func TestFastCallsFillAllSlotsSoonAfterAnOutage(t *testing.T) {
 	service.respond = respondAfter(200 * time.Millisecond)
 	service.serveCalls(5 * time.Second)
 	require.Greater(t, service.serveCalls(10*time.Second), 4750)
+}
+
+// A longer queue would evict the prefixes of a server that has a cache.
+func TestTheFirstWindowsOfAFastServerStayNearItsCapacity(t *testing.T) {
+	const capacity, latency = 16, 60 * time.Millisecond
+	service, freeTimes := newService(256), make([]time.Duration, capacity)
+	respond := respondAfter(latency)
+	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
+		duration, report := respond(started)
+		freeTime := &freeTimes[slices.Index(freeTimes, slices.Min(freeTimes))]
+		*freeTime = max(*freeTime, service.now) + duration
+		return *freeTime - service.now, report
+	}
+	require.Greater(t, service.serveCalls(100*latency), 95*capacity)
+	require.LessOrEqual(t, service.maxOpenCount, 6*capacity)
+}
+
+func TestCallsOf20MillisecondsFillManySlotsSoon(t *testing.T) {
+	service := newService(1000)
+	service.respond = respondAfter(20 * time.Millisecond)
+	service.serveCalls(2 * time.Second)
+	require.Equal(t, 1000, service.maxOpenCount)
 }

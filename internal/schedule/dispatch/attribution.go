@@ -133,7 +133,8 @@ func (run *Run) isCausedByRun(failed *call, route routing.Route, outcome pb.Outc
 		(outcome != pb.Outcome_OUTCOME_REJECTED || !route.IsRejecting()) &&
 		slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool {
 			shared, ok := other.routes.FindRoute(route.Endpoint)
-			return ok && other != run && other.isRunning() && other.countCallsInFlight()+other.ready.Len() > 0 &&
+			return ok && other != run && other.isRunning() && other.retries.lastSuccessTime > 0 &&
+				other.countCallsInFlight()+other.ready.Len() > 0 &&
 				shared.GetBreaker().FailureCount < routing.FailureThreshold
 		})
 }

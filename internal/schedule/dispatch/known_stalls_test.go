@@ -248,7 +248,7 @@ func TestARunKeepsAdvancingWhenMostCallsAreRejectedAtRandom(t *testing.T) {
 }
 
 func TestRandomRejectionsAreAlwaysRecognizedWithinTwoMinutes(t *testing.T) {
-	require.Greater(knownbug.ExpectFailure(t), countLateSuccesses(t, 82), 5*30)
+	require.Greater(t, countLateSuccesses(t, 82), 5*30)
 }
 
 func TestManyAdjacentRejectedStepsOfASlowRunDoNotStopTheOthers(t *testing.T) {

@@ -58,8 +58,10 @@ type failureSeries struct {
 	firstWorker       *Worker
 	hasSeveralWorkers bool
 	// limitsCalls is false if the latest failure was one that Failure.KeepsCalling marks.
-	limitsCalls    bool
-	attemptsBefore Attempts
+	limitsCalls bool
+	// isLimitedByController is that of the latest failure, unless it had a Retry-After.
+	isLimitedByController bool
+	attemptsBefore        Attempts
 }
 
 // Attempts counts the first attempts of steps at one route, apart from those of outages.
@@ -206,6 +208,7 @@ func (route Route) ObserveFailure(now time.Duration, failure *Failure) {
 	}
 	duration := now - failure.StartTime
 	series.maxDuration, series.limitsCalls = max(series.maxDuration, duration), !failure.KeepsCalling
+	series.isLimitedByController = failure.IsLimitedByController && failure.RetryAfter == 0
 	switch {
 	case !state.IsOpen && route.showsOutage(now, failure):
 		series.firstIndex, series.lastIndex, series.endCount = state.startCount+1, 0, 0
@@ -232,7 +235,8 @@ func (route Route) showsOutage(now time.Duration, failure *Failure) bool {
 	share := series.attemptsBefore.recentShare.Value
 	if failure.IsCertain && share < maxRareFailureShare {
 		return true
-	} else if state.FailureCount < FailureThreshold {
+	} else if state.FailureCount < FailureThreshold ||
+		math.Pow(min(share, 0.9), float64(state.FailureCount)) >= outageProbability {
 		return false
 	}
 	if failure.IsLimitedByController {
@@ -241,7 +245,7 @@ func (route Route) showsOutage(now time.Duration, failure *Failure) bool {
 		return state.HasLasted(now, FailureThreshold, minRejectionDuration) &&
 			(hasNoOtherCall || series.hasSeveralWorkers && latency > 0 && now-state.FirstTime >= 2*latency)
 	}
-	return series.hasSeveralWorkers && math.Pow(min(share, 0.9), float64(state.FailureCount)) < outageProbability &&
+	return series.hasSeveralWorkers &&
 		2*float64(series.endCount) >= (1+share)*float64(series.lastIndex-series.firstIndex+1)
 }
 

@@ -44,7 +44,8 @@ func (route Route) CanStartCall(now time.Duration, isPrefetch bool) bool {
 // admitsCall covers the limits of the run. A probe must start at a known time.
 func (route Route) admitsCall(now time.Duration, isPrefetch bool) bool {
 	state := route.state
-	return state.Admits(now) && (!isPrefetch || !state.IsOpen) && state.isolation.admitsCall(now, isPrefetch)
+	isTolerated := state.series.isLimitedByController && route.limits.ToleratesRejections
+	return (state.Admits(now) || isTolerated) && (!isPrefetch || !state.IsOpen) && state.isolation.admitsCall(now, isPrefetch)
 }
 
 // IsOpen reports whether a call can start now on a free slot, or with isPrefetch, as a waiting task.
