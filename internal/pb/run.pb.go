@@ -1097,9 +1097,7 @@ type CostSample struct {
 	// The reported total of response_count responses.
 	Total         float64 `protobuf:"fixed64,1,opt,name=total,proto3" json:"total,omitempty"`
 	ResponseCount int64   `protobuf:"varint,2,opt,name=response_count,json=responseCount,proto3" json:"response_count,omitempty"`
-	// A moving average over the responses that reported more than 0.
-	PaidLatencySeconds float64 `protobuf:"fixed64,3,opt,name=paid_latency_seconds,json=paidLatencySeconds,proto3" json:"paid_latency_seconds,omitempty"`
-	// The responses that resemble those but lack the name. Their cost is unknown.
+	// The responses that are not empty but lack the name. Their cost is unknown.
 	UnreportedCount int64 `protobuf:"varint,4,opt,name=unreported_count,json=unreportedCount,proto3" json:"unreported_count,omitempty"`
 	// The highest amount that one response has reported.
 	HighestCost float64 `protobuf:"fixed64,5,opt,name=highest_cost,json=highestCost,proto3" json:"highest_cost,omitempty"`
@@ -1154,13 +1152,6 @@ func (x *CostSample) GetTotal() float64 {
 func (x *CostSample) GetResponseCount() int64 {
 	if x != nil {
 		return x.ResponseCount
-	}
-	return 0
-}
-
-func (x *CostSample) GetPaidLatencySeconds() float64 {
-	if x != nil {
-		return x.PaidLatencySeconds
 	}
 	return 0
 }
@@ -2163,17 +2154,16 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x10concurrent_calls\x18\x04 \x01(\x02R\x0fconcurrentCalls\x12/\n" +
 	"\x13rejection_tolerance\x18\x05 \x01(\x02R\x12rejectionTolerance\x12#\n" +
 	"\rpause_seconds\x18\x06 \x01(\x02R\fpauseSeconds\x126\n" +
-	"\x17remaining_pause_seconds\x18\a \x01(\x02R\x15remainingPauseSeconds\"\xcd\x02\n" +
+	"\x17remaining_pause_seconds\x18\a \x01(\x02R\x15remainingPauseSeconds\"\xa1\x02\n" +
 	"\n" +
 	"CostSample\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12%\n" +
-	"\x0eresponse_count\x18\x02 \x01(\x03R\rresponseCount\x120\n" +
-	"\x14paid_latency_seconds\x18\x03 \x01(\x01R\x12paidLatencySeconds\x12)\n" +
+	"\x0eresponse_count\x18\x02 \x01(\x03R\rresponseCount\x12)\n" +
 	"\x10unreported_count\x18\x04 \x01(\x03R\x0funreportedCount\x12!\n" +
 	"\fhighest_cost\x18\x05 \x01(\x01R\vhighestCost\x12@\n" +
 	"\x0ereported_costs\x18\x06 \x01(\v2\x19.outstep.v1.ReportedCostsR\rreportedCosts\x12\x19\n" +
 	"\bmax_cost\x18\a \x01(\x01R\amaxCost\x12%\n" +
-	"\x0ecanceled_count\x18\b \x01(\x03R\rcanceledCount\"b\n" +
+	"\x0ecanceled_count\x18\b \x01(\x03R\rcanceledCountJ\x04\b\x03\x10\x04\"b\n" +
 	"\rReportedCosts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1d\n" +
 	"\n" +

@@ -683,7 +683,7 @@ type CallReport struct {
 	// With OUTCOME_CANCELED, OUTCOME_FATAL or OUTCOME_INVALID: the request was not sent, or was not executed.
 	// With OUTCOME_SUCCEEDED: the step was skipped.
 	Unbilled bool `protobuf:"varint,7,opt,name=unbilled,proto3" json:"unbilled,omitempty"`
-	// With OUTCOME_SUCCEEDED: the response has an output, or changes public or private.
+	// With OUTCOME_SUCCEEDED: the response has an output or an effect, or changes the agent's state.
 	HasContent bool `protobuf:"varint,12,opt,name=has_content,json=hasContent,proto3" json:"has_content,omitempty"`
 	// With OUTCOME_SUCCEEDED: the part of the task's time that the service took.
 	LatencyMicroseconds int64 `protobuf:"varint,13,opt,name=latency_microseconds,json=latencyMicroseconds,proto3" json:"latency_microseconds,omitempty"`
@@ -1051,8 +1051,10 @@ type Task struct {
 	// The inbox may be incomplete. The worker holds the result until the call is confirmed, rechecked or canceled.
 	Guessed bool `protobuf:"varint,62,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	// The call repeats the request of a saved step, to test the service.
-	IsReplay bool   `protobuf:"varint,60,opt,name=is_replay,json=isReplay,proto3" json:"is_replay,omitempty"`
-	Input    *Input `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
+	IsReplay bool `protobuf:"varint,60,opt,name=is_replay,json=isReplay,proto3" json:"is_replay,omitempty"`
+	// The replay's request has a seed that derives from key_variant, so that no gateway knows its body.
+	ChangesSeed bool   `protobuf:"varint,100,opt,name=changes_seed,json=changesSeed,proto3" json:"changes_seed,omitempty"`
+	Input       *Input `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
 	// The record and value fetches carry it. If it differs from that of the run's previous task in the session, both
 	// sides empty the table of package inputcodec before this input.
 	Generation uint64 `protobuf:"fixed64,9,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1164,6 +1166,13 @@ func (x *Task) GetGuessed() bool {
 func (x *Task) GetIsReplay() bool {
 	if x != nil {
 		return x.IsReplay
+	}
+	return false
+}
+
+func (x *Task) GetChangesSeed() bool {
+	if x != nil {
+		return x.ChangesSeed
 	}
 	return false
 }
@@ -1322,7 +1331,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	" \x01(\bR\visHeartbeat\x12\x1b\n" +
 	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
 	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
-	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xa7\x04\n" +
+	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xca\x04\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -1333,7 +1342,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x0eprevious_error\x18\x06 \x01(\tR\rpreviousError\x12\x1c\n" +
 	"\tpredicted\x18\a \x01(\bR\tpredicted\x12\x18\n" +
 	"\aguessed\x18> \x01(\bR\aguessed\x12\x1b\n" +
-	"\tis_replay\x18< \x01(\bR\bisReplay\x12'\n" +
+	"\tis_replay\x18< \x01(\bR\bisReplay\x12!\n" +
+	"\fchanges_seed\x18d \x01(\bR\vchangesSeed\x12'\n" +
 	"\x05input\x18\b \x01(\v2\x11.outstep.v1.InputR\x05input\x12\x1e\n" +
 	"\n" +
 	"generation\x18\t \x01(\x06R\n" +

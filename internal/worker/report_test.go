@@ -16,7 +16,7 @@ func TestReport_SaysWhetherTheResponseHasContent(t *testing.T) {
 		_, session := startSession(t, calltable.Limits{})
 		var callID uint64
 		for response, expected := range map[string]bool{
-			`{}`: false, `{"x":11,"public":"public","output":null}`: false,
+			`{}`: false, `{"x":10,"public":"public","output":null}`: false, `{"x":11}`: true,
 			`{"output":0}`: true, `{"public":1}`: true, `{"private":null}`: true,
 		} {
 			callID++
@@ -54,5 +54,15 @@ func TestSession_ReconnectsDuringTheMessageInterval(t *testing.T) {
 		}
 		session.end <- errUnavailable
 		receive(t, cluster.sessions)
+	})
+}
+
+func TestAReplayHasTheSeedOfItsRunUnlessItMustPassACache(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		_, session := startSession(t, calltable.Limits{})
+		ordinary := session.startCall(&pb.Task{CallId: 1})
+		require.Equal(t, ordinary.body, session.startCall(&pb.Task{CallId: 2, KeyVariant: 2, IsReplay: true}).body)
+		changed := session.startCall(&pb.Task{CallId: 3, KeyVariant: 1<<60 + 12345, IsReplay: true, ChangesSeed: true})
+		require.Contains(t, changed.body, `"seed":12345,`)
 	})
 }

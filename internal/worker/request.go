@@ -116,7 +116,7 @@ func (task *task) buildRequest() (*request, []valueReference) {
 	}
 	buffers.agents = slices.Grow(buffers.agents[:0], len(input.Neighbors))[:len(input.Neighbors)]
 	loaded := &request{buffers: buffers, Request: world.Request{
-		Run: task.settings.GetName(), Seed: task.settings.GetSpec().GetSeed(),
+		Run: task.settings.GetName(), Seed: task.seed,
 		Step: task.Step, Params: task.settings.GetSpec().FindParams(task.Step), Neighbors: buffers.agents,
 		HasLookahead: task.settings.GetSpec().GetLookahead() > 0, Inbox: input.Inbox, Totals: input.Totals,
 	}}

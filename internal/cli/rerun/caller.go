@@ -157,8 +157,9 @@ func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (mo
 	}
 	result, err := rerun.caller.Call(ctx, attempt)
 	spent := cost{
-		usage: result.Usage, latency: result.Latency, mayBeFree: rerun.hasFreeResponses,
+		usage: result.Usage, mayBeFree: rerun.hasFreeResponses,
 		hasContent: result.Output != nil || result.Send != nil || len(result.Usage) > 0 ||
+			result.Position != attempt.Request.Agent.Position || len(result.Idle.Path) > 0 ||
 			!bytes.Equal(result.Public, attempt.Request.Agent.Public) ||
 			!bytes.Equal(result.Private, attempt.Request.Agent.Private),
 	}

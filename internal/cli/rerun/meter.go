@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -28,30 +27,17 @@ type meter struct {
 
 // usageTotal sums the known costs for one name.
 type usageTotal struct {
-	sample pb.CostSample
+	amount float64
 	// measuredCount includes the free responses.
 	measuredCount int64
-	// earlyLatencies belong to the responses without the name that came before any paid one could classify them.
-	earlyLatencies []time.Duration
 }
 
 func (total *usageTotal) addCall(name string, cost cost) {
-	sample := &total.sample
-	index := slices.IndexFunc(cost.usage, func(usage world.Usage) bool { return usage.Name == name })
-	switch {
-	case index >= 0 && cost.usage[index].Amount > 0:
-		sample.AddPaidResponse(cost.usage[index].Amount, cost.latency)
+	if index := slices.IndexFunc(cost.usage, func(usage world.Usage) bool { return usage.Name == name }); index >= 0 {
+		total.amount += max(0, cost.usage[index].Amount)
 		total.measuredCount++
-		for _, latency := range total.earlyLatencies {
-			if !sample.MayBePaid(true, latency) {
-				total.measuredCount++
-			}
-		}
-		total.earlyLatencies = nil
-	case index >= 0, cost.mayBeFree && !sample.MayBePaid(cost.hasContent, cost.latency):
+	} else if cost.mayBeFree && !cost.hasContent {
 		total.measuredCount++
-	case cost.mayBeFree && sample.ResponseCount == 0:
-		total.earlyLatencies = append(total.earlyLatencies, cost.latency)
 	}
 }
 
@@ -130,7 +116,7 @@ func (meter *meter) estimateSpending(name string) (total, meanCost float64) {
 	if name == pb.CallsUsage {
 		return float64(meter.billedCount), 1
 	}
-	total, measuredCount := meter.totals[name].sample.Total, meter.totals[name].measuredCount
+	total, measuredCount := meter.totals[name].amount, meter.totals[name].measuredCount
 	meanCost = max(meter.reservation.GetMeanCosts()[name], total/float64(max(measuredCount, 1)))
 	return total + meanCost*float64(meter.billedCount-measuredCount), meanCost
 }
@@ -139,8 +125,7 @@ func (meter *meter) estimateSpending(name string) (total, meanCost float64) {
 type cost struct {
 	isUnbilled bool
 	usage      []world.Usage
-	latency    time.Duration
-	// mayBeFree marks a valid response of a kind other than openai. hasContent marks an output or a changed value.
+	// mayBeFree marks a valid response of a kind other than openai. hasContent is that of pb.CallReport, or usage.
 	mayBeFree, hasContent bool
 }
 

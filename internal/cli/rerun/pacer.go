@@ -43,8 +43,8 @@ func (pacer *pacer) computeRate() rate.Limit {
 			limit = min(limit, trialRate)
 		case name == pb.CallsUsage:
 			limit = min(limit, rate.Limit(usageRate))
-		case total.sample.Total > 0: // A call of unknown cost does not lower the mean.
-			limit = min(limit, rate.Limit(usageRate*float64(total.measuredCount)/total.sample.Total))
+		case total.amount > 0: // A call of unknown cost does not lower the mean.
+			limit = min(limit, rate.Limit(usageRate*float64(total.measuredCount)/total.amount))
 		}
 	}
 	return limit

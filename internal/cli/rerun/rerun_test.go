@@ -73,14 +73,13 @@ func TestTheMeterAdmitsOnlyTheCallsThatItsAllowanceCovers(t *testing.T) {
 	}
 }
 
-func TestTheMeterChargesOnlyTheSlowResponsesWithoutUsage(t *testing.T) {
+func TestTheMeterChargesEachResponseWithoutUsageThatIsNotEmpty(t *testing.T) {
 	meter := newMeter(&pb.Reservation{
 		Allowances: map[string]float64{"tokens": 100}, MeanCosts: map[string]float64{"tokens": 10},
 	})
-	fast := cost{mayBeFree: true, hasContent: true, latency: time.Millisecond}
-	slow := cost{mayBeFree: true, hasContent: true, latency: time.Second}
-	paid := cost{usage: []world.Usage{{Name: "tokens", Amount: 10}}, latency: time.Second}
-	for _, ended := range []cost{fast, slow, paid, fast, slow} {
+	empty, unreported := cost{mayBeFree: true}, cost{mayBeFree: true, hasContent: true}
+	paid := cost{usage: []world.Usage{{Name: "tokens", Amount: 10}}}
+	for _, ended := range []cost{empty, unreported, paid, empty, unreported} {
 		require.NoError(t, meter.startCall())
 		meter.endCall(ended)
 	}

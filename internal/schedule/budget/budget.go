@@ -245,10 +245,9 @@ func (ledger *Ledger) DecidePause(inFlightCount int, isSettled bool) *Pause {
 func (ledger *Ledger) resetUnreportedCount(spending pb.Spending) {
 	if spending.MaxCost == 0 {
 		if reported := spending.Sample.GetReportedCosts(); reported != nil {
-			reported.CallCount -= spending.Sample.UnreportedCount - int64(len(ledger.earlyLatencies[spending.Name]))
+			reported.CallCount -= spending.Sample.UnreportedCount
 		}
 		spending.Sample.UnreportedCount = 0
-		delete(ledger.earlyLatencies, spending.Name)
 	}
 }
 

@@ -117,12 +117,23 @@ func (spender *spender) countLatencies(getCost func(round int) float64) (roundCo
 	return roundCount
 }
 
-func TestASteadyHistoryAdmitsManyCallsInAnyUnit(t *testing.T) {
+func TestTheCallsInFlightDependOnTheCostsAndNotOnTheName(t *testing.T) {
+	const affordableCount = 80_000
+	for cost, ceiling := range map[float64]float64{1.0 / 1024: 100.0 / 1024, 1: 1000, 64: 10_000, 20_000: 20_000} {
+		for _, name := range []string{"tokens", "credits"} {
+			spender := newSpender(2000, &pb.Model{Budget: usageMap{name: affordableCount * cost}})
+			spender.saveSteps(1000, usageMap{name: cost})
+			assert.InDelta(t, min(2000, (affordableCount-1000)*cost/ceiling), spender.startCalls(), 1, "%v %s", cost, name)
+		}
+	}
+}
+
+func TestADeclaredMaximumAdmitsManyCallsInAnyUnit(t *testing.T) {
 	for _, cost := range []float64{1.0 / 1024, 1, 8, 4096} {
-		spender := newSpender(800, &pb.Model{Budget: usageMap{"cost": 80_000 * cost}})
+		spender := newSpender(800,
+			&pb.Model{Budget: usageMap{"cost": 80_000 * cost}, MaxUsagePerCall: usageMap{"cost": cost}})
 		roundCount := spender.countLatencies(func(int) float64 { return cost })
-		t.Logf("cost %v: %d latencies", cost, roundCount)
-		assert.Less(t, roundCount, 250, "cost %v; 100 latencies suffice without a budget", cost)
+		assert.Less(t, roundCount, 110, "cost %v; 100 latencies suffice without a budget", cost)
 		assert.Equal(t, 80_000*cost, spender.progress.Usage["cost"])
 	}
 }

@@ -52,7 +52,7 @@ func (ledger *Ledger) ObserveReport(
 		ledger.maxCanceledLatency = max(ledger.maxCanceledLatency, latency)
 	}
 	for name, sample := range ledger.totals.CostSamples {
-		ledger.sampleCost(name, sample, report, latency)
+		ledger.sampleCost(name, sample, report)
 	}
 	return usage
 }

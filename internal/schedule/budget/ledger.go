@@ -56,8 +56,6 @@ type Ledger struct {
 	recordLatencies map[world.AgentStep]time.Duration
 	// surcharges has each running call's part of pb.ReportedCosts.Surcharge.
 	surcharges map[surchargeKey]float64
-	// earlyLatencies has, by name, the fast responses in UnreportedCount that preceded the first paid one.
-	earlyLatencies map[string][]time.Duration
 	// These are the latencies of the slowest success and of the slowest canceled call.
 	maxSuccessLatency, maxCanceledLatency time.Duration
 
@@ -80,8 +78,8 @@ func NewLedger(entry *pb.Run) *Ledger {
 	ledger := &Ledger{
 		totals:       copyTotals(stored),
 		pendingUsage: map[world.AgentStep][]Result{}, recordLatencies: map[world.AgentStep]time.Duration{},
-		surcharges: map[surchargeKey]float64{}, earlyLatencies: map[string][]time.Duration{},
-		saved: reservation{stored.GetVersion(), 0, stored.GetReservedCalls() > 0 || stored.GetWorkerListId() != 0},
+		surcharges: map[surchargeKey]float64{},
+		saved:      reservation{stored.GetVersion(), 0, stored.GetReservedCalls() > 0 || stored.GetWorkerListId() != 0},
 	}
 	ledger.entry = &pb.Run{
 		Spec: &pb.RunSpec{}, UnsavedUsage: entry.GetUnsavedUsage(), Ledger: ledger.totals, Reruns: entry.GetReruns(),

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"outstep/internal/pb"
 )
@@ -30,7 +29,6 @@ func (ledger *Ledger) selectCostSamples(names []string) {
 	maps.DeleteFunc(samples, func(name string, sample *pb.CostSample) bool {
 		return sample.GetMaxCost() == 0 && !slices.Contains(names, name)
 	})
-	maps.DeleteFunc(ledger.earlyLatencies, func(name string, _ []time.Duration) bool { return samples[name] == nil })
 	for _, name := range names {
 		if name != pb.CallsUsage && samples[name] == nil {
 			samples[name] = &pb.CostSample{}
@@ -66,7 +64,7 @@ func (ledger *Ledger) updateReportedCosts(runningCalls []RunningCall) {
 }
 
 // sampleCost adds a report to the sample of one budget. A worker reports each call at most once.
-func (ledger *Ledger) sampleCost(name string, sample *pb.CostSample, report *pb.CallReport, latency time.Duration) {
+func (ledger *Ledger) sampleCost(name string, sample *pb.CostSample, report *pb.CallReport) {
 	key := surchargeKey{name, report.GetCallId()}
 	surcharge := ledger.surcharges[key]
 	delete(ledger.surcharges, key)
@@ -87,32 +85,18 @@ func (ledger *Ledger) sampleCost(name string, sample *pb.CostSample, report *pb.
 	case !report.MayBeBilled():
 		addCosts(0, 0, surcharge)
 	case amount > 0:
-		sample.AddPaidResponse(amount, latency)
-		ledger.removeFreeResponses(name, sample)
+		sample.AddPaidResponse(amount)
+		if isCompletion && strings.HasPrefix(name, "cache") {
+			sample.UnreportedCount = 0 // Some servers omit a count of cached tokens when it is 0.
+		}
 		addCosts(1, amount, surcharge)
-	case isReported, mayBeFree && !sample.MayBePaid(report.GetHasContent() || hasUsage, latency):
+	case isReported, mayBeFree && report.IsEmpty():
 		addCosts(1, 0, surcharge)
 	case hasUsage, hasSucceeded && !isCompletion:
 		sample.UnreportedCount++
-		if mayBeFree && sample.ResponseCount == 0 && latency < pb.MaxFreeLatency {
-			ledger.earlyLatencies[name] = append(ledger.earlyLatencies[name], latency)
-		}
 		addCosts(1, 0, 0)
 	case report.GetOutcome() == pb.Outcome_OUTCOME_CANCELED:
 		sample.CanceledCount++
 		ledger.hasChanges = true
-	}
-}
-
-// removeFreeResponses lowers sample.UnreportedCount by the responses that a paid one shows to have been free.
-func (ledger *Ledger) removeFreeResponses(name string, sample *pb.CostSample) {
-	for _, latency := range ledger.earlyLatencies[name] {
-		if !sample.MayBePaid(true, latency) {
-			sample.UnreportedCount--
-		}
-	}
-	delete(ledger.earlyLatencies, name)
-	if ledger.entry.Spec.Model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI && strings.HasPrefix(name, "cache") {
-		sample.UnreportedCount = 0 // Some servers omit a count of cached tokens when it is 0.
 	}
 }

@@ -37,14 +37,18 @@ func TestAnEstimatedBudgetChargesAFasterModelThatReportsNoUsage(t *testing.T) {
 	require.Zero(t, spender.startCalls())
 }
 
-func TestTheFirstPaidResponseShowsOnlyImmediateOnesToBeFree(t *testing.T) {
-	spender := newSpender(1, &pb.Model{Budget: usageMap{"tokens": 10_000}})
-	for _, latency := range []time.Duration{time.Millisecond, time.Millisecond, time.Second} {
-		spender.startCalls()
-		spender.endCall(&pb.CallReport{HasContent: true, LatencyMicroseconds: latency.Microseconds()})
+func TestOnlyAnEmptyResponseIsFreeWithoutReportingZero(t *testing.T) {
+	const affordableCount = 90
+	for _, latency := range []time.Duration{time.Microsecond, 40 * time.Millisecond, time.Minute} {
+		for hasContent, expectedCount := range map[bool]int{true: affordableCount, false: 10 * affordableCount} {
+			spender, callCount := newSpender(1, &pb.Model{Budget: usageMap{"tokens": 10_000}}), 0
+			spender.saveSteps(10, usageMap{"tokens": 100})
+			for ; callCount < 10*affordableCount && spender.startCalls() > 0; callCount++ {
+				spender.endCall(&pb.CallReport{HasContent: hasContent, LatencyMicroseconds: latency.Microseconds()})
+			}
+			require.Equal(t, expectedCount, callCount, "latency %v", latency)
+		}
 	}
-	spender.saveSteps(1, usageMap{"tokens": 100})
-	require.EqualValues(t, 1, spender.totals.CostSamples["tokens"].UnreportedCount)
 }
 
 func TestAnExactBudgetStaysSpentByUnreportedResponses(t *testing.T) {

@@ -28,8 +28,7 @@ type usagePacer struct {
 	rate          float64
 	nextStartTime time.Duration
 	expectedCost  numeric.RunningMean
-	// paidResponses identifies the free steps among the responses that lack name.
-	paidResponses pb.CostSample
+	highestCost   float64
 	// chargedTotal is the sum of the charges of chargedCount calls in flight.
 	chargedTotal, chargedCount float64
 	responseCount              int
@@ -83,16 +82,15 @@ func (pacer *usagePacer) settleCall(report *pb.CallReport, isCompletion bool) {
 	case !report.MayBeBilled():
 		cost = 0
 	case pacer.name != pb.CallsUsage && report.GetOutcome() == pb.Outcome_OUTCOME_CANCELED && !isReported:
-		cost = max(charge, pacer.paidResponses.GetHighestCost()) // as for pb.CostSample.CanceledCount
+		cost = max(charge, pacer.highestCost) // as for pb.CostSample.CanceledCount
 	case pacer.name == pb.CallsUsage, report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED && cost == 0:
 		return
 	case cost > 0:
 		pacer.expectedCost.AddSample(cost, usageCostWindow)
-		pacer.paidResponses.AddPaidResponse(cost, report.GetModelLatency())
+		pacer.highestCost = max(pacer.highestCost, cost)
 	default:
 		pacer.responseCount++
-		hasContent := report.GetHasContent() || len(report.GetUsage()) > 0
-		if !isReported && (isCompletion || pacer.paidResponses.MayBePaid(hasContent, report.GetModelLatency())) {
+		if !isReported && (isCompletion || !report.IsEmpty()) {
 			return
 		}
 	}

@@ -197,8 +197,12 @@ func TestServiceThatStopsReportingIsPausedAtTheBudgetThroughAFailover(t *testing
 func TestFreeStepsPauseNoRun(t *testing.T) {
 	for name, saveFreeSteps := range map[string]func(*fixture){
 		"slow without content": func(fixture *fixture) { fixture.saveSteps(fixture.takeStarts(time.Second)...) },
-		"fast with content": func(fixture *fixture) {
-			fixture.saveStepsWithContent(fixture.takeStarts(40 * time.Millisecond)...)
+		"with content and a cost of 0": func(fixture *fixture) {
+			for _, start := range fixture.takeStarts(time.Second) {
+				fixture.sendReport(start, &pb.CallReport{HasContent: true, Usage: usageMap{"tokens": 0}})
+				fixture.runs[0].Advance(start.Agent, fixture.runs[0].GetState(start.Agent))
+				fixture.runs[0].SetProgress(addRecord(fixture.runs[0].ledger.GetProgress(), nil))
+			}
 		},
 		"slow with content, between paid steps": func(fixture *fixture) {
 			starts := fixture.takeStarts(time.Second)

@@ -103,6 +103,7 @@ func (encoder *messageEncoder) encodeTasks(
 			Recheck: task.Recheck, Generation: task.Generation, UrlIndex: task.URLIndex, Input: input,
 			ModelAddress: task.ModelAddress,
 			IsReplay:     task.IsReplay,
+			ChangesSeed:  task.ChangesSeed,
 			SkipError:    task.SkipError,
 			InputCursor:  task.InputCursor, MinInputCount: task.MinInputCount,
 		}
