@@ -25,6 +25,8 @@ type limitKind struct {
 	meanLoad numeric.RunningMean
 	// backoff is the further evidence that pacing needs after it was refuted.
 	backoff float64
+	// limitLoad, unless 0, is the latest concurrency that has proven to be a limit.
+	limitLoad float64
 }
 
 // chooseKind takes a failure beside load other calls.
@@ -36,13 +38,16 @@ func (throttle *throttle) chooseKind(outcome pb.Outcome, load float64, wasSearch
 		isLow = load < mean
 		isPeak = !wasSearching && (excess > peakDeviations*math.Sqrt(mean) || isPeak && excess > peakDeviations)
 	}
-	switch isRejected, best := outcome != pb.Outcome_OUTCOME_FAILED, &throttle.best; {
-	case wasPacing && wasSearching && best.isOn() && !best.isPacing() && throttle.background.hasLimit &&
-		load >= math.Round(best.concurrency): // A temporary limit on the rate has ended.
-		throttle.concurrency, evidence = load, best.rateEvidence
+	switch isRejected := outcome != pb.Outcome_OUTCOME_FAILED; {
+	case wasPacing && wasSearching && load == kind.limitLoad && load > throttle.cutLoad+0.5 &&
+		kind.backoff < maxRateEvidence: // A temporary limit on the rate has ended.
+		throttle.concurrency, evidence = load, 0
 	case isRejected && (isLow || load == 0):
 		evidence, kind.backoff = max(evidence, 0)+pacingEvidence, kind.backoff/2
 	case isPeak || !isRejected:
+		if isPeak && !wasPacing && isRejected {
+			kind.limitLoad = load
+		}
 		evidence = max(evidence-1, -kind.backoff)
 	case !wasPacing:
 		evidence++

@@ -85,7 +85,8 @@ func (override *override) getGoodput(now time.Duration) float64 {
 
 func (override *override) getFailureBound() float64 {
 	share := min(override.isolatedShare.Value+1.0/fewCallCount, restoredShare)
-	return minOverrideGain * max(share/(1-share), min(override.failureCount/override.successCount, 2*fewCallCount))
+	odds := min(override.failureCount/max(1, override.successCount), 2*fewCallCount)
+	return minOverrideGain * max(share/(1-share), odds)
 }
 
 func (controller *Adaptive) beginOverrideIfStopped(now time.Duration, end *End) {
@@ -93,15 +94,17 @@ func (controller *Adaptive) beginOverrideIfStopped(now time.Duration, end *End) 
 	if override.sampleSuccess(&throttle.history); end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED {
 		override.successIndex = end.Snapshot.index
 	}
-	// Under a quota, the accepted calls follow each other.
 	if override.hasIsolatedBurst && throttle.outage.isActive && override.isolatedShare.SampleCount == 0 {
-		override.isolatedShare, override.hasIsolatedBurst = numeric.RunningMean{Value: 1, SampleCount: chanceCount + 1}, false
+		override.isolatedShare = numeric.RunningMean{Value: 1, SampleCount: chanceCount + 1}
+		override.hasIsolatedBurst = false
 	}
+	// Under a quota, the accepted calls follow each other. Under a limit on concurrency, many run at a failure.
 	isStopped := override.isolatedShare.Value > minIsolatedShare && override.isolatedShare.SampleCount > chanceCount &&
-		override.successCount > 0 && override.failureCount >= max(chanceCount, override.successCount/2) &&
-		2*end.RunningCount <= minOverrideCount && throttle.retryAfter == 0
+		override.failureCount >= max(chanceCount, override.successCount/2) &&
+		end.RunningCount <= minWindow && end.Outcome != pb.Outcome_OUTCOME_SUCCEEDED && throttle.retryAfter == 0
 	if isStopped && override.skipCount == 0 {
-		override.baseGoodput, override.excessCount = min(override.getGoodput(now), throttle.rate), 0
+		override.baseGoodput = max(min(override.getGoodput(now), throttle.rate), throttle.getMinRate())
+		override.excessCount = 0
 		override.concurrency = max(minOverrideCount,
 			2*minOverrideGain*min(override.baseGoodput*controller.meanSeconds.Value, minOverrideCount/2))
 		override.maxFailuresPerSuccess = override.getFailureBound()
@@ -140,7 +143,7 @@ func (controller *Adaptive) continueOverride(now time.Duration, end *End) {
 	goodput, seconds := override.getGoodput(now), convertToSeconds(now-override.startTime)
 	load := goodput * latency
 	// Calls that are still running have been accepted.
-	isExcessive := override.excessCount > override.maxFailuresPerSuccess*float64(end.RunningCount+1)
+	isExcessive := override.excessCount > override.maxFailuresPerSuccess*float64(end.RunningCount+chanceCount)
 	if override.baseGoodput > 0 { // Under a limit, most running calls are about to fail.
 		acceptedCount := throttle.history.countAccepted(throttle.history.settledIndex) - override.acceptedCount
 		isExcessive = override.failureCount > override.maxFailuresPerSuccess*(max(0, acceptedCount)+1)
@@ -153,7 +156,8 @@ func (controller *Adaptive) continueOverride(now time.Duration, end *End) {
 		return
 	case goodput < minOverrideGain*override.baseGoodput:
 		// The backoffs of the steps may have bounded the goodput. The next override then begins from a lower one.
-		if override.endAndBackOff(); minGain*override.failureCount < override.maxFailuresPerSuccess*override.successCount {
+		override.endAndBackOff()
+		if minGain*override.failureCount < override.maxFailuresPerSuccess*override.successCount {
 			override.skipCount /= maxGain
 		}
 	case override.failureCount < maxBackgroundOdds*override.successCount:
@@ -175,5 +179,7 @@ func (controller *Adaptive) continueOverride(now time.Duration, end *End) {
 func (override *override) endAndBackOff() {
 	override.concurrency, override.skipCount = 0, override.backoffCount
 	override.backoffCount = min(3*override.backoffCount+2, maxSkippedIntervals)
-	override.isolatedShare = numeric.RunningMean{}
+	if override.skipCount > 0 { // The first failure may be chance.
+		override.isolatedShare = numeric.RunningMean{}
+	}
 }

@@ -123,7 +123,8 @@ func TestTheCallsInFlightDependOnTheCostsAndNotOnTheName(t *testing.T) {
 		for _, name := range []string{"tokens", "credits"} {
 			spender := newSpender(2000, &pb.Model{Budget: usageMap{name: affordableCount * cost}})
 			spender.saveSteps(1000, usageMap{name: cost})
-			assert.InDelta(t, min(2000, (affordableCount-1000)*cost/ceiling), spender.startCalls(), 1, "%v %s", cost, name)
+			expectedCount := min(2000, (affordableCount-1000)*cost/ceiling)
+			assert.InDelta(t, expectedCount, spender.startCalls(), 1, "%v %s", cost, name)
 		}
 	}
 }
