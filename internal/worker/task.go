@@ -75,7 +75,8 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 	task := &task{
 		session: session, settings: settings, input: input, attemptKind: getAttemptKind(message),
 		keyVariant: message.GetKeyVariant(), previousError: message.GetPreviousError(),
-		skipError: message.GetSkipError(), seed: settings.GetSpec().GetSeed(), inputsRequest: buildInputsRequest(message, input.State.ID),
+		skipError: message.GetSkipError(), seed: settings.GetSpec().GetSeed(),
+		inputsRequest: buildInputsRequest(message, input.State.ID),
 	}
 	if message.GetChangesSeed() {
 		task.seed = task.keyVariant & world.MaxSeed
@@ -250,8 +251,8 @@ func (task *task) encodeRecord(request *request, result *model.Result) (encoded 
 	}
 	task.encodePrivate(&record, result)
 	hasContent = record.Output != nil || record.Send != nil || !bytes.Equal(record.Attributes, request.attributes) ||
-		record.Public.Step == task.Step || record.Private.Step == task.Step || record.IsRemoved || result.Spawn != nil ||
-		record.Position != request.Agent.Position || len(record.Idle.Path) > 0
+		record.Public.Step == task.Step || record.Private.Step == task.Step || record.IsRemoved ||
+		result.Spawn != nil || record.Position != request.Agent.Position || len(record.Idle.Path) > 0
 	if record.CountLargeValueBytes() >= world.MinCompressedBytes {
 		defer task.session.worker.compressor.compressValues(&record)()
 	}

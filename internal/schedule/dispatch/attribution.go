@@ -229,7 +229,7 @@ func (run *Run) countPathFailure(now time.Duration, failed *call, report *pb.Cal
 	case breaker.FailureCount < routing.FailureThreshold || mayBeCausedByStep,
 		// If calls hang at random, the last few of a full worker have no later success.
 		run.hasTimedOut(now, failed, report.GetOutcome()) && breaker.FailureCount < worker.SlotCount,
-		isRejected && (!isAlone || breaker.FailureCount < maxFailureCount):
+		isRejected && (!isAlone || breaker.FailureCount < maxFailureCount || endpoint.GetLimits().ToleratesRejections):
 		return
 	case isAlone && report.GetOutcome() == pb.Outcome_OUTCOME_UNREACHABLE: // Such an attempt costs only its time.
 		suspension += routing.GetSuspensionAfter(duration)

@@ -45,7 +45,8 @@ func (route Route) CanStartCall(now time.Duration, isPrefetch bool) bool {
 func (route Route) admitsCall(now time.Duration, isPrefetch bool) bool {
 	state := route.state
 	isTolerated := state.series.isLimitedByController && route.limits.ToleratesRejections
-	return (state.Admits(now) || isTolerated) && (!isPrefetch || !state.IsOpen) && state.isolation.admitsCall(now, isPrefetch)
+	return (state.Admits(now) || isTolerated) && (!isPrefetch || !state.IsOpen) &&
+		state.isolation.admitsCall(now, isPrefetch)
 }
 
 // IsOpen reports whether a call can start now on a free slot, or with isPrefetch, as a waiting task.
