@@ -25,6 +25,7 @@ func TestMinStepDurationPacesIdleStepsAndChangesDuringARun(t *testing.T) {
 	waitUntil(t, "step 1 is saved", func() bool { return run.getStatus().MinStep == 1 })
 	run.waitForPhase("a00", "throttled")
 	require.Contains(t, run.runCommand("explain", "a00"), "min_step_duration")
+	require.Contains(t, run.fetchBody(""), `"stalled_seconds":0,`)
 	require.Equal(t, "The input is due from step 2.\n", run.runCommand("send", "a00", "1"))
 
 	const duration = 50 * time.Millisecond

@@ -52,10 +52,10 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 	activity.CacheWarning = run.cache.describeCollapse()
 	if !run.isPaused {
 		activity.Bottleneck = run.schedule.GetBottleneck(now).String()
-		if run.load.phase == phaseLoaded && run.load.isHeldByPace(run.schedule.GetLowestClock()+1) {
-			activity.Bottleneck = dispatch.BottleneckLimit.String()
-		}
 		activity.Stalled = durationpb.New(now - run.lastSaveTime)
+		if run.load.phase == phaseLoaded && run.load.isHeldByPace(run.schedule.GetLowestClock()+1) {
+			activity.Bottleneck, activity.Stalled = dispatch.BottleneckLimit.String(), durationpb.New(0)
+		}
 	}
 	if request.GetIncludeCallMetrics() {
 		activity.CallMetrics = run.schedule.BuildCallMetrics()

@@ -78,6 +78,9 @@ func (core *Core) advancePace(run *activeRun) world.Step {
 	load, duration := run.load, run.description.GetSpec().GetMinStepDuration().AsDuration()
 	pace, highestClock := &load.pace, load.board.GetHighestClock()
 	startedStep := max(highestClock, load.highestTaskStep)
+	if load.isHeldByPace(load.board.GetLowestClock() + 1) {
+		run.lastSaveTime = core.now // The wait is no stall.
+	}
 	switch {
 	case duration == 0:
 		*pace = stepPace{}
