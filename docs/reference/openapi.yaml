@@ -399,6 +399,16 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
         default: *error
+  /v1/cluster/workers:
+    get:
+      summary: List the connected workers, whose counts begin again when they reconnect
+      responses:
+        "200":
+          description: The workers, ordered by name
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/WorkerList"}
+        default: *error
   /v1/cluster/health:
     get:
       summary: Get the redundancy of each shard and the state of each server
@@ -726,6 +736,23 @@ components:
         worker_count: {type: integer}
         slot_count: {type: integer}
         busy_slot_count: {type: integer}
+    WorkerList:
+      type: object
+      properties:
+        workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
+    Worker:
+      type: object
+      properties:
+        name: {type: string}
+        release: {type: string}
+        draining: {type: boolean}
+        slot_count: {type: integer}
+        busy_slot_count: {type: integer}
+        success_count: {type: integer}
+        failure_count: {type: integer, description: "Excludes rejections, canceled calls and context probes"}
+        rejection_count: {type: integer}
+        mean_latency_seconds: {type: number, description: Of about the latest 64 successful calls}
+        last_error: {type: string}
     Node:
       type: object
       properties:

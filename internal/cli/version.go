@@ -22,11 +22,14 @@ func newVersionCommand() *cobra.Command {
 	}
 }
 
-// formatVersion uses the module version, which the Go tool derives from the git tag or commit.
-func formatVersion() string {
-	version := "(unknown)"
+// getRelease returns the module version, which the Go tool derives from the git tag or commit.
+func getRelease() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
-		version = info.Main.Version
+		return info.Main.Version
 	}
-	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return "(unknown)"
+}
+
+func formatVersion() string {
+	return fmt.Sprintf("%s %s %s/%s", getRelease(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

@@ -47,7 +47,7 @@ SIGTERM finishes and saves the calls in flight, then stops. A second signal aban
 		defer flushLog()
 		return localcluster.RunUnlessSuspended(command.Context(), func(ctx context.Context) error {
 			return worker.Run(ctx, worker.Config{
-				Servers: addresses, SlotCount: *slotCount, Security: security,
+				Servers: addresses, SlotCount: *slotCount, Security: security, Release: getRelease(),
 				Model: model.Options{AllowPlaintext: security.AllowPlaintext},
 			})
 		})

@@ -414,7 +414,9 @@ type Announcement struct {
 	// Equal for workers that share a loopback interface, and so call the same server at a loopback URL.
 	Machine string `protobuf:"bytes,16,opt,name=machine,proto3" json:"machine,omitempty"`
 	// A hint, with which a new coordinator keeps agents on their workers.
-	CachedValues  []*CachedValues `protobuf:"bytes,20,rep,name=cached_values,json=cachedValues,proto3" json:"cached_values,omitempty"`
+	CachedValues []*CachedValues `protobuf:"bytes,20,rep,name=cached_values,json=cachedValues,proto3" json:"cached_values,omitempty"`
+	// For display: the version of the worker's binary.
+	Release       string `protobuf:"bytes,110,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +514,13 @@ func (x *Announcement) GetCachedValues() []*CachedValues {
 	return nil
 }
 
+func (x *Announcement) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 // CachedValues lists the private values of one run that a worker holds.
 type CachedValues struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -585,7 +594,9 @@ type AnnouncedCall struct {
 	// Task.url_index.
 	UrlIndex int32 `protobuf:"varint,8,opt,name=url_index,json=urlIndex,proto3" json:"url_index,omitempty"`
 	// Task.model_address.
-	ModelAddress  string `protobuf:"bytes,50,opt,name=model_address,json=modelAddress,proto3" json:"model_address,omitempty"`
+	ModelAddress string `protobuf:"bytes,50,opt,name=model_address,json=modelAddress,proto3" json:"model_address,omitempty"`
+	// For display: the time since the attempt began.
+	Age           *durationpb.Duration `protobuf:"bytes,110,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +678,13 @@ func (x *AnnouncedCall) GetModelAddress() string {
 		return x.ModelAddress
 	}
 	return ""
+}
+
+func (x *AnnouncedCall) GetAge() *durationpb.Duration {
+	if x != nil {
+		return x.Age
+	}
+	return nil
 }
 
 type CallReport struct {
@@ -1260,7 +1278,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\tresponder\x18\x02 \x01(\v2\x15.outstep.v1.ResponderR\tresponder\"P\n" +
 	"\vSessionSave\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
-	"\arequest\x18\x02 \x01(\v2\x17.outstep.v1.SaveRequestR\arequest\"\xe9\x03\n" +
+	"\arequest\x18\x02 \x01(\v2\x17.outstep.v1.SaveRequestR\arequest\"\x83\x04\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1272,14 +1290,15 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x0esession_number\x18\t \x01(\x04R\rsessionNumber\x12A\n" +
 	"\x0fround_trip_time\x18\f \x01(\v2\x19.google.protobuf.DurationR\rroundTripTime\x12\x18\n" +
 	"\amachine\x18\x10 \x01(\tR\amachine\x12=\n" +
-	"\rcached_values\x18\x14 \x03(\v2\x18.outstep.v1.CachedValuesR\fcachedValues\x1a=\n" +
+	"\rcached_values\x18\x14 \x03(\v2\x18.outstep.v1.CachedValuesR\fcachedValues\x12\x18\n" +
+	"\arelease\x18n \x01(\tR\arelease\x1a=\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06R\x05epoch\"U\n" +
 	"\fCachedValues\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x16\n" +
 	"\x06agents\x18\x02 \x03(\x05R\x06agents\x12\x14\n" +
-	"\x05steps\x18\x03 \x03(\x05R\x05steps\"\xc9\x01\n" +
+	"\x05steps\x18\x03 \x03(\x05R\x05steps\"\xf6\x01\n" +
 	"\rAnnouncedCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -1287,7 +1306,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x1b\n" +
 	"\turl_index\x18\b \x01(\x05R\burlIndex\x12#\n" +
-	"\rmodel_address\x182 \x01(\tR\fmodelAddress\"\xf6\x05\n" +
+	"\rmodel_address\x182 \x01(\tR\fmodelAddress\x12+\n" +
+	"\x03age\x18n \x01(\v2\x19.google.protobuf.DurationR\x03age\"\xf6\x05\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -1413,19 +1433,20 @@ var file_outstep_v1_work_proto_depIdxs = []int32{
 	11, // 8: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
 	15, // 9: outstep.v1.Announcement.round_trip_time:type_name -> google.protobuf.Duration
 	6,  // 10: outstep.v1.Announcement.cached_values:type_name -> outstep.v1.CachedValues
-	0,  // 11: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
-	15, // 12: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
-	12, // 13: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
-	13, // 14: outstep.v1.CallReport.responder:type_name -> outstep.v1.Responder
-	16, // 15: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
-	10, // 16: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
-	17, // 17: outstep.v1.Task.input:type_name -> outstep.v1.Input
-	18, // 18: outstep.v1.Task.input_cursor:type_name -> outstep.v1.InputCursor
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 11: outstep.v1.AnnouncedCall.age:type_name -> google.protobuf.Duration
+	0,  // 12: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
+	15, // 13: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
+	12, // 14: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
+	13, // 15: outstep.v1.CallReport.responder:type_name -> outstep.v1.Responder
+	16, // 16: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
+	10, // 17: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
+	17, // 18: outstep.v1.Task.input:type_name -> outstep.v1.Input
+	18, // 19: outstep.v1.Task.input_cursor:type_name -> outstep.v1.InputCursor
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_work_proto_init() }

@@ -33,6 +33,7 @@ const (
 	CoordinatorService_SettleRerun_FullMethodName       = "/outstep.v1.CoordinatorService/SettleRerun"
 	CoordinatorService_GetActivity_FullMethodName       = "/outstep.v1.CoordinatorService/GetActivity"
 	CoordinatorService_ExplainAgent_FullMethodName      = "/outstep.v1.CoordinatorService/ExplainAgent"
+	CoordinatorService_ListWorkers_FullMethodName       = "/outstep.v1.CoordinatorService/ListWorkers"
 	CoordinatorService_GetLiveMap_FullMethodName        = "/outstep.v1.CoordinatorService/GetLiveMap"
 	CoordinatorService_FindWorkers_FullMethodName       = "/outstep.v1.CoordinatorService/FindWorkers"
 )
@@ -63,6 +64,7 @@ type CoordinatorServiceClient interface {
 	SettleRerun(ctx context.Context, in *pb.SettleRerunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	GetActivity(ctx context.Context, in *pb.GetActivityRequest, opts ...grpc.CallOption) (*pb.Activity, error)
 	ExplainAgent(ctx context.Context, in *pb.ExplainAgentRequest, opts ...grpc.CallOption) (*pb.Explanation, error)
+	ListWorkers(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.ListWorkersResponse, error)
 	GetLiveMap(ctx context.Context, in *pb.GetLiveMapRequest, opts ...grpc.CallOption) (*pb.LiveMap, error)
 	// Every server answers this one, about its own connections.
 	FindWorkers(ctx context.Context, in *pb.FindWorkersRequest, opts ...grpc.CallOption) (*pb.WorkerPresence, error)
@@ -208,6 +210,16 @@ func (c *coordinatorServiceClient) ExplainAgent(ctx context.Context, in *pb.Expl
 	return out, nil
 }
 
+func (c *coordinatorServiceClient) ListWorkers(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.ListWorkersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.ListWorkersResponse)
+	err := c.cc.Invoke(ctx, CoordinatorService_ListWorkers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorServiceClient) GetLiveMap(ctx context.Context, in *pb.GetLiveMapRequest, opts ...grpc.CallOption) (*pb.LiveMap, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(pb.LiveMap)
@@ -254,6 +266,7 @@ type CoordinatorServiceServer interface {
 	SettleRerun(context.Context, *pb.SettleRerunRequest) (*emptypb.Empty, error)
 	GetActivity(context.Context, *pb.GetActivityRequest) (*pb.Activity, error)
 	ExplainAgent(context.Context, *pb.ExplainAgentRequest) (*pb.Explanation, error)
+	ListWorkers(context.Context, *emptypb.Empty) (*pb.ListWorkersResponse, error)
 	GetLiveMap(context.Context, *pb.GetLiveMapRequest) (*pb.LiveMap, error)
 	// Every server answers this one, about its own connections.
 	FindWorkers(context.Context, *pb.FindWorkersRequest) (*pb.WorkerPresence, error)
@@ -302,6 +315,9 @@ func (UnimplementedCoordinatorServiceServer) GetActivity(context.Context, *pb.Ge
 }
 func (UnimplementedCoordinatorServiceServer) ExplainAgent(context.Context, *pb.ExplainAgentRequest) (*pb.Explanation, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExplainAgent not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) ListWorkers(context.Context, *emptypb.Empty) (*pb.ListWorkersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListWorkers not implemented")
 }
 func (UnimplementedCoordinatorServiceServer) GetLiveMap(context.Context, *pb.GetLiveMapRequest) (*pb.LiveMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetLiveMap not implemented")
@@ -502,6 +518,24 @@ func _CoordinatorService_ExplainAgent_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CoordinatorService_ListWorkers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServiceServer).ListWorkers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorService_ListWorkers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServiceServer).ListWorkers(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _CoordinatorService_GetLiveMap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(pb.GetLiveMapRequest)
 	if err := dec(in); err != nil {
@@ -576,6 +610,10 @@ var CoordinatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExplainAgent",
 			Handler:    _CoordinatorService_ExplainAgent_Handler,
+		},
+		{
+			MethodName: "ListWorkers",
+			Handler:    _CoordinatorService_ListWorkers_Handler,
 		},
 		{
 			MethodName: "GetLiveMap",

@@ -100,7 +100,13 @@ func (worker *worker) serveSession(link *routing.Link) error {
 	var announcement *pb.Announcement
 	worker.updateTable(func(table *calltable.Table) {
 		worker.session, announcement = session, table.BuildAnnouncement()
+		for _, announced := range announcement.GetCalls() {
+			if begun, ok := table.FindBegunPayload(announced.GetCallId()).(*task); ok {
+				announced.Age = durationpb.New(begun.timeout.GetAge())
+			}
+		}
 	})
+	announcement.Release = worker.config.Release
 	announcement.WorkerId, announcement.Name, announcement.Machine = worker.id, worker.config.Name, getMachineName()
 	announcement.RoundTripTime = durationpb.New(link.GetRoundTripTime())
 	announcement.CachedValues = worker.privateValues.listValues()

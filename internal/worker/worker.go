@@ -58,6 +58,8 @@ type Config struct {
 	Model     model.Options
 	// Name appears in run status. The default is host:pid.
 	Name string
+	// Release appears in the list of workers.
+	Release string
 }
 
 type worker struct {

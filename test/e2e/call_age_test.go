@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
-	"outstep/test/fixtures/knownbug"
 )
 
 func TestTheStatusKeepsTheAgeOfAHungCallAcrossAFailover(t *testing.T) {
@@ -38,5 +37,5 @@ func TestTheStatusKeepsTheAgeOfAHungCallAcrossAFailover(t *testing.T) {
 		}
 		return ageSeconds > 0
 	})
-	require.Greater(knownbug.ExpectFailure(t), ageSeconds, time.Since(failureTime).Seconds())
+	require.Greater(t, ageSeconds, time.Since(failureTime).Seconds())
 }

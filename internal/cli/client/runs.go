@@ -13,6 +13,11 @@ import (
 	"outstep/internal/world"
 )
 
+// ListWorkers describes the connected workers.
+func (client *Client) ListWorkers(ctx context.Context) (*api.WorkerList, error) {
+	return requestJSON[api.WorkerList](ctx, client, request{path: "/v1/cluster/workers"})
+}
+
 // GetCluster describes the servers, shards and workers.
 func (client *Client) GetCluster(ctx context.Context) (*api.Cluster, error) {
 	return requestJSON[api.Cluster](ctx, client, request{path: "/v1/cluster"})

@@ -16,6 +16,9 @@ const maxBlockingSteps = 100
 // GetStatistics returns the current figures of the cluster.
 func (core *Core) GetStatistics() dispatch.Statistics { return core.dispatcher.GetStatistics() }
 
+// ListWorkers describes each worker that has a session.
+func (core *Core) ListWorkers() *pb.ListWorkersResponse { return core.dispatcher.ListWorkers() }
+
 // SumClocks returns the sum of all clocks of the loaded runs, including derived steps that are not saved yet.
 // It shows the progress of a decision that only derives idle steps, and so has no output.
 func (core *Core) SumClocks() (sum int64) {

@@ -91,6 +91,8 @@ type call struct {
 	// adoptionCount sessions have announced the call's result while its step was released, the first at adoptionTime.
 	adoptionCount int32
 	adoptionTime  time.Duration
+	// announcedAge is the time for which the call had run at startTime. It is only reported.
+	announcedAge time.Duration
 	// isUndecided is set from MarkUndecided until the confirmation.
 	isUndecided bool
 	// wasUnsavedAtScan is set by recheckUnsavedResults.
@@ -271,6 +273,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	if call == nil || !call.state.occupiesSlot() {
 		return
 	}
+	call.worker.counters.observeReport(report)
 	wasWaiting := call.isWaiting
 	if call.isWaiting && report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
 		// Its report has overtaken that of the call whose slot it took, so its latency is unknown.

@@ -16,6 +16,7 @@ import (
 func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, announced *pb.AnnouncedCall) {
 	adopted := &call{
 		id: CallID(announced.GetCallId()), startTime: now, worker: worker, kind: kindAnnounced, isAdopted: true,
+		announcedAge: announced.GetAge().AsDuration(),
 	}
 	adopted.Agent, adopted.Step = world.AgentIndex(announced.GetAgent()), world.Step(announced.GetStep())
 	run := dispatcher.findRun(world.RunUID(announced.GetRunUid()))
@@ -37,7 +38,8 @@ func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, annou
 	}
 	for previous := range run.listCalls(adopted.Agent) {
 		if previous.id == adopted.id {
-			adopted.startTime, adopted.result = previous.startTime, previous.result
+			adopted.startTime, adopted.announcedAge = previous.startTime, previous.announcedAge
+			adopted.result = previous.result
 			adopted.adoptionCount, adopted.adoptionTime = previous.adoptionCount, previous.adoptionTime
 			dispatcher.setCallState(previous, callEnded)
 		}

@@ -96,7 +96,7 @@ func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepSta
 		status.Step, status.Phase = run.lastStep, PhaseCompleted
 	case call != nil:
 		status.Phase, status.WorkerName = PhaseRunning, call.worker.name
-		status.Age = max(status.Age, now-call.startTime)
+		status.Age = max(status.Age, now-call.startTime+call.announcedAge)
 		if call.state == callSucceeded {
 			status.Phase = PhaseSaving
 		}
@@ -131,7 +131,7 @@ func (run *Run) ListBlockingSteps(now time.Duration, limit int) []StepStatus {
 		if !isWithinLimit(stepRank{call.AgentStep, math.MinInt64}) {
 			continue
 		}
-		rank := stepRank{call.AgentStep, run.getFirstStartTime(call.AgentStep, call.startTime)}
+		rank := stepRank{call.AgentStep, run.getFirstStartTime(call.AgentStep, call.startTime-call.announcedAge)}
 		if isWithinLimit(rank) && run.findLeaseHolder(call.Agent) == call {
 			addRank(rank)
 		}

@@ -63,6 +63,9 @@ type worker struct {
 	counts *budget.WorkerCounts
 
 	lastSuccess, lastFailure pathOutcome
+
+	release  string
+	counters workerCounters
 }
 
 func (worker *worker) listCalls() []*call {
@@ -89,10 +92,10 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	slotCount := int(announcement.GetSlotCount())
 	added := &worker{
 		name: announcement.GetName(), sessionNumber: announcement.GetSessionNumber(),
-		announcedSlotCount: slotCount,
-		roundTripTime:      announcement.GetRoundTripTime().AsDuration(),
-		counts:             dispatcher.registry.OpenWorker(announcement),
-		cachedValues:       slices.Clone(announcement.GetCachedValues()),
+		announcedSlotCount: slotCount, release: announcement.GetRelease(),
+		roundTripTime: announcement.GetRoundTripTime().AsDuration(),
+		counts:        dispatcher.registry.OpenWorker(announcement),
+		cachedValues:  slices.Clone(announcement.GetCachedValues()),
 	}
 	added.Worker = routing.Worker{ID: uint64(id), Session: added, SlotCount: slotCount}
 	dispatcher.cluster.AddWorker(&added.Worker, announcement.GetMachine())

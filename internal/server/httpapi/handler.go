@@ -105,6 +105,7 @@ func NewHandler(config Config) http.Handler {
 		{"GET", "/v1/runs", handler.serveRunList},
 		{"GET", "/v1/cluster", handler.serveCluster},
 		{"GET", "/v1/cluster/health", handler.serveClusterHealth},
+		{"GET", "/v1/cluster/workers", handler.serveWorkers},
 		{"GET", "/v1/cluster/servers", handler.serveServerList},
 		{"POST", "/v1/cluster/init", handler.serveInit},
 		{"POST", "/v1/cluster/membership", handler.serveMembershipChange},

@@ -153,7 +153,7 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 		api.StepStatus{},
 		api.Submission{}, api.AgentList{}, api.Explanation{}, api.Map{}, api.Cluster{}, api.Node{}, api.Shard{},
 		api.Rewind{}, api.ScanRequest{}, api.ServerAddress{}, api.ServerList{}, api.MembershipChange{},
-		api.InitResult{},
+		api.InitResult{}, api.WorkerList{}, api.Worker{},
 		api.MembershipResult{}, api.RecoveryRequest{}, api.Recovery{}, api.ClusterHealth{}, api.ServerHealth{},
 		api.ShardHealth{}, api.OutputList{}, api.OutputEntry{}, api.Failure{},
 		api.TokenRequest{}, api.Token{}, api.TokenList{},

@@ -24,6 +24,9 @@ func (timeout *Timeout) Restart() {
 	}
 }
 
+// GetAge returns the time since the attempt began. It may be called whenever Restart may.
+func (timeout *Timeout) GetAge() time.Duration { return time.Since(timeout.startTime) }
+
 // timeoutContext has the current deadline of a Timeout. Once that expires, its cause is context.DeadlineExceeded.
 type timeoutContext struct {
 	context.Context
