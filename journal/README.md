@@ -111,6 +111,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [cluster-managers](cluster-managers.md): ids and readiness in a StatefulSet, and carrying a run across Slurm jobs.
 - [python-client](python-client.md): executing the command instead of speaking HTTP, the version of a notebook's function, and JSON submissions.
 - [access-tokens](access-tokens.md): revoking within 5 s on a server that is cut off, and checking signatures with a hash.
+- [conversations](conversations.md): all turns in one call, contested objects without an arbiter, and what bounds a feed.
 - [streams](streams.md): pages that viewers pull, and keeping a cache and a follower in one history.
 - [dashboard](dashboard.md): the cost of polling, untrusted text, stale data and the time left.
 - [http-routing](http-routing.md): arbitrary ids in paths, and refusing cross-origin requests.

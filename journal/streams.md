@@ -13,8 +13,8 @@ viewers who get each step within 1 s, at no cost to the run.
 | A cache of pages of 64 KiB, from which viewers pull (chosen) | |
 
 A page is keyed by its first record, and every page is cut by the same rule, so live viewers and replays use one path and share whatever they can. A viewer
-holds one page. Pages keep the stored encoding with an index of positions, and each viewer encodes only the records in its box. Viewers share a page if their
-fields need the same parts of a record. Reads near the latest step have permits of their own, so replays cannot queue ahead of them.
+holds one page. Pages hold JSON with an index of positions, and each viewer copies the records in its box. Viewers share a page if they
+ask for the same fields. Reads near the latest step have permits of their own, so replays cannot queue ahead of them.
 
 Cached pages bypass the history check of a read. So they belong to a feed, which fails for good at any rewind, inconsistency, lower clock, changed history id or
 outage, and a new viewer waits for a poll that began after its request. The first design used the feed's latest poll for that, which would have answered 204
@@ -62,9 +62,20 @@ with a load average above 200, so the wall times mostly show contention for the 
 | 0 | 55.7, 52.6, 53.7 | 36.8, 37.2, 36.7 | |
 | 1,000 | 61.6, 57.7, 61.7 | 50.0, 51.7, 52.3 | 247 / 475 / 538, 209 / 410 / 480, 240 / 486 / 558 |
 
-The delay meets its target. A cost below 2% is not shown, and needs an idle machine. The added 0.7 s of CPU time a step would be 3.5% of one core at the main job's 20 s a step.
+Pages then kept the stored encoding. The added 0.7 s of CPU time a step would be 3.5% of one core at the main job's 20 s a step.
 In a profile of replays, a viewer's step of 500 records took 0.23 ms, mostly to decode and encode them. The rest of the 0.7 ms is not explained. The benchmark's
 client asks for a comment every second, which is three more writes for each step.
+
+Pages now hold JSON, so a record is encoded once for all viewers, and the test of a box has one branch instead of four. The price is one scan for each distinct `fields`.
+In a profile under the same load, a viewer's step took about 0.2 ms: two fifths to select and copy, and a third to write. An index by position would save part of
+the first, but the records must leave in id order. On an idle machine of 32 cores, with the arms alternating:
+
+| Viewers | Wall time (s) | Servers' CPU time (s) | Delay at p50 / p99 / maximum (ms) |
+| --- | --- | --- | --- |
+| 0 | 41.10, 41.07, 41.06 | 97.3, 92.0, 87.7 | |
+| 1,000 | 41.05, 41.03, 40.99 | 104.9, 97.7, 96.2 | 48 / 82 / 97, 45 / 70 / 77, 45 / 70 / 79 |
+
+The viewers cost the run nothing measurable. The earlier pages were not timed on the idle machine, so most of the 10% may have been contention and not their fault.
 
 A read that does not wait first used a timer of 0. With many viewers that crashed the race detector under `synctest` (golang/go#78156).
 

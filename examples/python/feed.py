@@ -1,10 +1,11 @@
 """A social network of 20,000 users, of whom 3% are online in each step.
 
 A user reads the posts of those that it follows, may post, and then sleeps until its next visit. A
-sleeper's steps are known in advance, so a reader waits only for followed users who were online
-in the previous step.
+sleeper's steps are known in advance, so a reader waits only for followed users whose latest
+visit is still being computed.
 """
 
+import os
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -12,7 +13,8 @@ from typing import Any
 from daily import compose_text, wait_for_model, write_agents
 from outstep_service import Idle, Request, Response, create_random, serve_steps
 
-USER_COUNT, FOLLOW_COUNT = 20_000, 20
+USER_COUNT = 20_000
+FOLLOW_COUNT = int(os.environ.get("FOLLOW_COUNT", "20"))
 ONLINE_SHARE = 0.03
 MAX_POST_COUNT = 3  # the latest posts of a user that others can read
 
