@@ -23,7 +23,7 @@ The sum is about 34,000 CPU-seconds, or 18 minutes of 32 cores. So no order of t
 - **The longest cases ran last.** The matrix listed them first, but `t.Parallel` releases subtests in about the reverse order: in three trials with
   661 subtests, the last to start were among the first 160. Cases take 6 to 95 s, so the matrix ended with a few long ones on an idle machine.
   `caseGroup` now starts them in order. A case still has two cores.
-- **Disjoint cores.** Packages that wait for real timeouts get 5/8 of the cores, at most six packages of each run at a time. The compiler, the linker and
+- **Disjoint cores** (since replaced, see below). Packages that wait for real timeouts get 5/8 of the cores, at most six packages of each run at a time. The compiler, the linker and
   packages in virtual time get the others. `go test -exec` moves each test binary, so the README's `go test ./...` remains one command.
 - **Idle priority.** The seeds and planted bugs run under `SCHED_IDLE`, which yields a core at once, whereas `nice` only shortens the time slice.
   Confined to 12 cores with the builds, they would have needed about 10 minutes, while the other 20 were a third idle.
@@ -55,3 +55,38 @@ idle machine, unchanged. They have the thinnest margins.
 
 A planted bug whose hint is stale starts a search without a timeout. With "no catch-up wait", some seeds repeated a failing load without end, and one search reached 35 GB.
 A seed now fails after 5,000 loads.
+
+## Precedence instead of disjoint cores
+
+**Problem.** That design took 1,920 s and failed five tests. Two had causes in the product ([reads](bugs/undelivered-messages-stalled-the-cluster.md),
+[repairs](bugs/slow-repair-postponed-the-next.md)). In a scrub test, a poll and the assertion were due at the same virtual instant: 220 of 1,000 runs failed.
+But the schedule made such faults likely. Up to 132 tests shared 20 cores, while 12 were reserved for work without any timeout.
+
+CPU-seconds of each package, at a load average of 100 to 190:
+
+| Package | Ordinary build | Race detector |
+| --- | --- | --- |
+| `test/e2e` | 980 | 4,890 |
+| `test/knownbugs` | 280 | 95 |
+| `store` | 115 | 280 |
+| `replica` | 60 | 275 |
+| `test/faults`, `test/dashboard` | 190, 115 | 15, 125 |
+
+**Changes.**
+
+- Only tests in real time have normal priority, on all cores, four packages of each run and nine tests of each package at a time. Everything else is in the idle class.
+- Under the race detector, an end-to-end test has a cluster to itself, which later tests reuse. A server applies entries in order, so there one test's large request delayed all others
+  beyond 2.5 s, however many cores were free. This raised the package to 7,500 CPU-seconds on a loaded machine, since an idle cluster takes 0.4 cores in that build.
+- The seeds ran twice, in `go test ./...` and in `make simulate`. The race detector ran every scenario of the simulation for 590 s on 12 cores, although a simulation has one goroutine. It now runs only concurrent seeds.
+- The builds overlap the memory benchmark, which also passed at a load average above 100. They compile without linking, and `go vet` runs only in the lint.
+- The longest packages of the ordinary run started last, because `./...` lists `test/` after `internal/`.
+- A run prints a `NOTICE` for a fault case that uses two thirds of a limit, for a required event that fewer than six seeds reach, and for a stale hint.
+
+**Rejected.**
+
+- Longer timeouts and repeated reads under the race detector only. They would have hidden both faults of the product.
+- `GOMAXPROCS=4` for the end-to-end tests: 55 CPU-seconds for three tests, against 56.
+- The fault matrix in memory. The three cases that missed their bounds had run beside builds on the same disk: their logs show loads of up to 1.2 s and about 100 calls a second, where 280 are usual.
+  But the time between a write and its sync is part of what the matrix tests.
+
+**Open.** Bash 5.2 fails if a trap runs while it parses a command substitution. A loop of those lost 6 of 400 signals, and the Slurm script lost its `USR1` in one test run under load.

@@ -206,6 +206,7 @@
 - [A run stayed slow after a rate limit had ended](slow-after-rate-limit.md)
 - [The dashboard showed a healthy run with slow calls as stalled](slow-calls-shown-as-stalled.md)
 - [Slow calls that share a worker or endpoint are taken for a hang](slow-calls-taken-for-hang.md)
+- [One slow repair postponed the next for half a minute](slow-repair-postponed-the-next.md)
 - [A slow run made a fast run's healthy calls be canceled and repeated](slow-run-canceled-calls-of-fast-run.md)
 - [A worker on a slow link started calls for seconds after a pause had returned](slow-worker-calls-after-pause.md)
 - [After a failover, one worker on a slow link stopped the run](slow-worker-stops-run.md)
@@ -237,6 +238,7 @@
 - [Truncated prompts in other languages were not noticed](truncation-of-dense-text.md)
 - [A low limit on one run's key held another limited run at the same rate](two-key-limits-slowed-both-runs.md)
 - [A run whose model had never answered took a neighbor's slots](unanswered-run-exceeds-its-share.md)
+- [A read of undelivered messages made a cluster unavailable](undelivered-messages-stalled-the-cluster.md)
 - [Calls are repeated and saving stalls at the highest rates, for no known reason](unexplained-repeats-and-stalls.md)
 - [A server that accepted no connection counted as up](unreachable-server-counted-as-up.md)
 - [Requests without the token held every HTTP socket](unsent-body-holds-sockets.md)
