@@ -36,6 +36,9 @@ var (
 	searchedBug = flag.String("searched-bug", "", "the planted bug that TestPlantedBugInSeeds looks for")
 )
 
+// longSearches limits the concurrent searches of maxSeedCount seeds. Each needs about 400 MB for each thread.
+var longSearches = make(chan struct{}, 3)
+
 var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 
 // attempt runs the scenarios that match Test, or else seedCount seeds from SeedIndex on.
@@ -127,8 +130,12 @@ func searchViolation(t *testing.T, binaryPath, bugName string, pattern *regexp.R
 		command := exec.Command(binaryPath, current.listArguments(bugName)...)
 		if current.seedCount < maxSeedCount {
 			command.Env = append(os.Environ(), "GOMAXPROCS=1") // Concurrent seeds would mostly be wasted.
+			output, _ = command.CombinedOutput()
+		} else {
+			longSearches <- struct{}{}
+			output, _ = command.CombinedOutput()
+			<-longSearches
 		}
-		output, _ = command.CombinedOutput()
 		match := pattern.FindSubmatch(output)
 		if match == nil {
 			continue
