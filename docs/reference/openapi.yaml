@@ -478,6 +478,18 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/ScrubProgress"}
         default: *error
+  /v1/groups:
+    get:
+      summary: List the groups of runs with their spending
+      responses:
+        "200": {description: In order of name, content: {application/json: {schema: {$ref: "#/components/schemas/GroupList"}}}}
+        default: *error
+  /v1/groups/{group}:
+    put:
+      summary: Change the weight or the budgets of a group
+      parameters: [{name: group, in: path, required: true, schema: {type: string}}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/GroupChange"}}}}
+      responses: *empty
   /v1/tokens:
     get:
       summary: List the access tokens that are not revoked
@@ -604,6 +616,8 @@ components:
         rejected_response: {type: string}
         agents_digest: {type: string, description: The hexadecimal SHA-256 of the submitted initial states and carried messages}
         labels: {type: object, additionalProperties: {type: string}}
+        group: {type: string}
+        priority: {type: integer}
         rewind_id: {type: string, description: Changes with each rewind}
         budget: {type: object, additionalProperties: {type: number}, description: The current model.budget}
         rerun_usage: {type: object, additionalProperties: {type: number}, description: What verify --rerun has spent or reserved of each budget}
@@ -835,6 +849,24 @@ components:
         changing_range_count: {type: integer, deprecated: true, description: Always 0}
         findings: {type: array, items: {type: string}, description: The corruption that the pass has found}
         omissions: {type: array, items: {type: string}, description: What it could not check}
+    GroupChange:
+      type: object
+      additionalProperties: false
+      properties:
+        weight: {type: [number, "null"], minimum: 0.001, maximum: 1000}
+        budget: {type: object, additionalProperties: {type: [number, "null"]}, description: "null removes a budget, and the omitted ones stay"}
+    Group:
+      type: object
+      properties:
+        name: {type: string}
+        weight: {type: number}
+        budget: {type: object, additionalProperties: {type: number}}
+        usage: {type: object, additionalProperties: {type: number}, description: "Of all its runs, deleted ones included"}
+        running_call_count: {type: integer}
+    GroupList:
+      type: object
+      properties:
+        groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
     TokenRequest:
       type: object
       additionalProperties: false

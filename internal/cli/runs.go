@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -37,9 +38,13 @@ func newRunsCommand() *cobra.Command {
 	return command
 }
 
-// buildRunRows has a column of labels only if a run has any.
+// buildRunRows has the columns of groups and labels only if a run has any.
 func buildRunRows(runs []*api.RunStatus, areInterrupted bool) [][]string {
 	rows := [][]string{{"ID", "STATE", "AGENTS", "CLOCKS", "SAVED"}}
+	hasGroups := slices.ContainsFunc(runs, func(run *api.RunStatus) bool { return formatGroup(run) != "" })
+	if hasGroups {
+		rows[0] = append(rows[0], "GROUP")
+	}
 	if slices.ContainsFunc(runs, func(run *api.RunStatus) bool { return len(run.Labels) > 0 }) {
 		rows[0] = append(rows[0], "LABELS")
 	}
@@ -47,10 +52,11 @@ func buildRunRows(runs []*api.RunStatus, areInterrupted bool) [][]string {
 		if areInterrupted {
 			run = markInterrupted(run)
 		}
-		row := []string{
-			run.ID, run.State, formatCount(run.AgentCount), formatClocks(run), formatCompletion(run),
-			formatLabels(run.Labels),
+		row := []string{run.ID, run.State, formatCount(run.AgentCount), formatClocks(run), formatCompletion(run)}
+		if hasGroups {
+			row = append(row, cmp.Or(formatGroup(run), run.Group))
 		}
+		row = append(row, formatLabels(run.Labels))
 		rows = append(rows, row[:len(rows[0])])
 	}
 	return rows

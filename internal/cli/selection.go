@@ -12,20 +12,26 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"outstep/internal/cli/client"
+	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world/settings"
 )
 
-const selectionUsage = "(ID... | --label KEY=VALUE)"
+const selectionUsage = "(ID... | --group NAME | --label KEY=VALUE)"
 
-// runSelection names runs by their ids or by their labels.
+// runSelection names runs by their ids, or by their group and labels.
 type runSelection struct {
 	ids []string
 	// labels has pairs of a key and a value, all of which a run must have.
 	labels [][2]string
+	group  string
 }
 
-// register makes the command's arguments the ids. Unless isOptional, the command needs ids or labels.
+func (selection *runSelection) hasFilter() bool {
+	return len(selection.labels) > 0 || selection.group != ""
+}
+
+// register makes the command's arguments the ids. Unless isOptional, the command needs ids or a filter.
 func (selection *runSelection) register(command *cobra.Command, isOptional bool) {
 	command.Flags().Func("label", "select the runs with the label `KEY=VALUE`; if repeated, with all of them",
 		func(text string) error {
@@ -36,13 +42,17 @@ func (selection *runSelection) register(command *cobra.Command, isOptional bool)
 			selection.labels = append(selection.labels, [2]string{key, value})
 			return nil
 		})
+	command.Flags().Func("group", "select the runs of the group `NAME`", func(name string) error {
+		selection.group = name
+		return settings.ValidateGroupName(name)
+	})
 	command.ValidArgsFunction = cobra.NoFileCompletions
 	command.Args = func(_ *cobra.Command, ids []string) error {
 		switch {
-		case len(ids) > 0 && len(selection.labels) > 0:
-			return errors.New("pass either ids or --label")
-		case len(ids)+len(selection.labels) == 0 && !isOptional:
-			return errors.New("pass the ids of the runs, or --label")
+		case len(ids) > 0 && selection.hasFilter():
+			return errors.New("pass either ids or --label and --group")
+		case len(ids) == 0 && !selection.hasFilter() && !isOptional:
+			return errors.New("pass the ids of the runs, or --label or --group")
 		}
 		isListed := map[string]bool{}
 		for _, id := range ids {
@@ -57,14 +67,14 @@ func (selection *runSelection) register(command *cobra.Command, isOptional bool)
 	}
 }
 
-// findRuns fails for an id that names no run. Without ids and labels, it returns all runs.
+// findRuns fails for an id that names no run. Without ids or a filter, it returns all runs.
 func (selection *runSelection) findRuns(ctx context.Context, cluster *client.Client) ([]*api.RunStatus, error) {
 	if len(selection.ids) == 0 {
 		list, err := cluster.ListRuns(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return slices.DeleteFunc(list.Runs, selection.lacksLabel), nil
+		return slices.DeleteFunc(list.Runs, selection.excludes), nil
 	}
 	runs := make([]*api.RunStatus, len(selection.ids))
 	return runs, forEachRun(selection.ids, func(index int, id string) (err error) {
@@ -73,7 +83,10 @@ func (selection *runSelection) findRuns(ctx context.Context, cluster *client.Cli
 	})
 }
 
-func (selection *runSelection) lacksLabel(run *api.RunStatus) bool {
+func (selection *runSelection) excludes(run *api.RunStatus) bool {
+	if selection.group != "" && run.Group != selection.group {
+		return true
+	}
 	return slices.ContainsFunc(selection.labels, func(label [2]string) bool {
 		value, exists := run.Labels[label[0]]
 		return !exists || value != label[1]
@@ -85,6 +98,9 @@ func (selection *runSelection) requireRuns(ctx context.Context, cluster *client.
 	runs, err := selection.findRuns(ctx, cluster)
 	if err == nil && len(runs) == 0 {
 		err = errors.New("no run has all the labels of --label")
+		if selection.group != "" {
+			err = fmt.Errorf("the group %q has no run, or none with all the labels of --label", selection.group)
+		}
 	}
 	return runs, err
 }
@@ -127,8 +143,8 @@ func bindRuns(
 				return err
 			}
 			return forEachRun(runs, func(_ int, run *api.RunStatus) error {
-				// A label also selects runs that have ended, which are as stopped as they can be.
-				if len(selection.labels) > 0 && run.HasEnded() && command.Name() != "delete" {
+				// A filter also selects runs that have ended, which are as stopped as they can be.
+				if selection.hasFilter() && run.HasEnded() && command.Name() != "delete" {
 					return nil
 				}
 				err := execute(ctx, openRun{opened, run})
@@ -140,6 +156,18 @@ func bindRuns(
 		})
 	}
 	return flags
+}
+
+// formatGroup returns "" for the defaults.
+func formatGroup(run *api.RunStatus) string {
+	switch {
+	case run.Priority != 0:
+		return fmt.Sprintf("%s, priority %d", run.Group, run.Priority)
+	case run.Group != pb.DefaultGroup:
+		return run.Group
+	default:
+		return ""
+	}
 }
 
 func formatLabels(labels map[string]string) string {

@@ -78,6 +78,7 @@ func markInterrupted(status *api.RunStatus) *api.RunStatus {
 func buildStatusRows(status *api.RunStatus) [][]string {
 	rows := [][]string{
 		{"Run", status.ID},
+		{"Group", formatGroup(status)},
 		{"Labels", formatLabels(status.Labels)},
 		{"State", status.State},
 		{"Reason", status.Reason},

@@ -1361,6 +1361,7 @@ type Roster struct {
 	DeletedRequestKeys []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted_request_keys,json=deletedRequestKeys,proto3" json:"deleted_request_keys,omitempty"`
 	// The lists that the ledgers of the active runs refer to.
 	WorkerLists   []*WorkerList `protobuf:"bytes,90,rep,name=worker_lists,json=workerLists,proto3" json:"worker_lists,omitempty"`
+	Groups        []*Group      `protobuf:"bytes,91,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1423,12 +1424,19 @@ func (x *Roster) GetWorkerLists() []*WorkerList {
 	return nil
 }
 
+func (x *Roster) GetGroups() []*Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 var File_outstep_v1_command_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/token.proto\"\xd6\a\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x16outstep/v1/group.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/token.proto\"\xd6\a\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -1546,13 +1554,14 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\x12first_unsaved_step\x18\x04 \x01(\x05R\x10firstUnsavedStep\"a\n" +
 	"\aLineage\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.outstep.v1.GenerationR\vgenerations\x12\x1c\n" +
-	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xc8\x01\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xf3\x01\n" +
 	"\x06Roster\x12\x1d\n" +
 	"\n" +
 	"worker_ids\x18\x01 \x03(\x06R\tworkerIds\x122\n" +
 	"\fstandby_runs\x18\x02 \x03(\v2\x0f.outstep.v1.RunR\vstandbyRuns\x120\n" +
 	"\x14deleted_request_keys\x18\x03 \x03(\x06R\x12deletedRequestKeys\x129\n" +
-	"\fworker_lists\x18Z \x03(\v2\x16.outstep.v1.WorkerListR\vworkerListsB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\fworker_lists\x18Z \x03(\v2\x16.outstep.v1.WorkerListR\vworkerLists\x12)\n" +
+	"\x06groups\x18[ \x03(\v2\x11.outstep.v1.GroupR\x06groupsB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_command_proto_rawDescOnce sync.Once
@@ -1591,6 +1600,7 @@ var file_outstep_v1_command_proto_goTypes = []any{
 	(*Ledger)(nil),        // 20: outstep.v1.Ledger
 	(*Message)(nil),       // 21: outstep.v1.Message
 	(*WorkerList)(nil),    // 22: outstep.v1.WorkerList
+	(*Group)(nil),         // 23: outstep.v1.Group
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
 	3,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
@@ -1620,11 +1630,12 @@ var file_outstep_v1_command_proto_depIdxs = []int32{
 	12, // 24: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
 	16, // 25: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
 	22, // 26: outstep.v1.Roster.worker_lists:type_name -> outstep.v1.WorkerList
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 27: outstep.v1.Roster.groups:type_name -> outstep.v1.Group
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -1634,6 +1645,7 @@ func file_outstep_v1_command_proto_init() {
 	}
 	file_outstep_v1_cluster_proto_init()
 	file_outstep_v1_external_input_proto_init()
+	file_outstep_v1_group_proto_init()
 	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
 	file_outstep_v1_token_proto_init()

@@ -316,8 +316,10 @@ type Run struct {
 	ControlRequestIds []uint64 `protobuf:"fixed64,45,rep,packed,name=control_request_ids,json=controlRequestIds,proto3" json:"control_request_ids,omitempty"`
 	// A rewind has discarded steps up to this one, so they accept no input.
 	ClosedInputStep int32 `protobuf:"varint,70,opt,name=closed_input_step,json=closedInputStep,proto3" json:"closed_input_step,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set when the run ends: what it counts against the budgets of its group, except calls and reruns.
+	FinalUsage    map[string]float64 `protobuf:"bytes,90,rep,name=final_usage,json=finalUsage,proto3" json:"final_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -488,6 +490,13 @@ func (x *Run) GetClosedInputStep() int32 {
 		return x.ClosedInputStep
 	}
 	return 0
+}
+
+func (x *Run) GetFinalUsage() map[string]float64 {
+	if x != nil {
+		return x.FinalUsage
+	}
+	return nil
 }
 
 // ControlCondition keeps a delayed or repeated control request from overriding a later one.
@@ -1404,6 +1413,9 @@ type RunSpec struct {
 	Origin *ForkOrigin `protobuf:"bytes,32,opt,name=origin,proto3" json:"origin,omitempty"`
 	// They only select and describe runs. No request depends on them.
 	Labels map[string]string `protobuf:"bytes,40,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Empty for the default group. No request depends on these two.
+	Group    string `protobuf:"bytes,90,opt,name=group,proto3" json:"group,omitempty"`
+	Priority int32  `protobuf:"zigzag32,91,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Absent or positive. No step begins until this long after the one before.
 	MinStepDuration *durationpb.Duration `protobuf:"bytes,70,opt,name=min_step_duration,json=minStepDuration,proto3" json:"min_step_duration,omitempty"`
 	// The highest max_skew that the run has had, if that exceeds the current one, or else 0.
@@ -1608,6 +1620,20 @@ func (x *RunSpec) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *RunSpec) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *RunSpec) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 func (x *RunSpec) GetMinStepDuration() *durationpb.Duration {
@@ -2032,7 +2058,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x17outstep/v1/replay.proto\"\xeb\x06\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x17outstep/v1/replay.proto\"\xec\a\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -2060,8 +2086,13 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\vclosed_step\x18% \x01(\x05R\n" +
 	"closedStep\x12.\n" +
 	"\x13control_request_ids\x18- \x03(\x06R\x11controlRequestIds\x12*\n" +
-	"\x11closed_input_step\x18F \x01(\x05R\x0fclosedInputStep\x1a?\n" +
+	"\x11closed_input_step\x18F \x01(\x05R\x0fclosedInputStep\x12@\n" +
+	"\vfinal_usage\x18Z \x03(\v2\x1f.outstep.v1.Run.FinalUsageEntryR\n" +
+	"finalUsage\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a=\n" +
+	"\x0fFinalUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\\\n" +
 	"\x10ControlCondition\x12\x1d\n" +
@@ -2177,7 +2208,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x04kind\x18\x05 \x01(\x0e2\x1b.outstep.v1.ModelChangeKindR\x04kind\x12'\n" +
 	"\x0fservice_version\x18\x06 \x01(\tR\x0eserviceVersion\x12+\n" +
 	"\x11replaced_versions\x18\a \x03(\tR\x10replacedVersions\x128\n" +
-	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\x84\b\n" +
+	"\x18replaced_settings_digest\x18\b \x01(\x06R\x16replacedSettingsDigest\"\xb6\b\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +
@@ -2207,7 +2238,9 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\rparam_changes\x18\x0f \x03(\v2\x17.outstep.v1.ParamChangeR\fparamChanges\x12%\n" +
 	"\x0eearlier_totals\x18\x10 \x03(\fR\rearlierTotals\x12.\n" +
 	"\x06origin\x18  \x01(\v2\x16.outstep.v1.ForkOriginR\x06origin\x127\n" +
-	"\x06labels\x18( \x03(\v2\x1f.outstep.v1.RunSpec.LabelsEntryR\x06labels\x12E\n" +
+	"\x06labels\x18( \x03(\v2\x1f.outstep.v1.RunSpec.LabelsEntryR\x06labels\x12\x14\n" +
+	"\x05group\x18Z \x01(\tR\x05group\x12\x1a\n" +
+	"\bpriority\x18[ \x01(\x11R\bpriority\x12E\n" +
 	"\x11min_step_duration\x18F \x01(\v2\x19.google.protobuf.DurationR\x0fminStepDuration\x12(\n" +
 	"\x10highest_max_skew\x18G \x01(\x05R\x0ehighestMaxSkew\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -2296,7 +2329,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(ModelChangeKind)(0),        // 1: outstep.v1.ModelChangeKind
@@ -2320,71 +2353,73 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(*ParamChange)(nil),         // 19: outstep.v1.ParamChange
 	(*Model)(nil),               // 20: outstep.v1.Model
 	nil,                         // 21: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 22: outstep.v1.Reruns.UsageEntry
-	nil,                         // 23: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 24: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 25: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 26: outstep.v1.Reservation.MaxCostsEntry
-	nil,                         // 27: outstep.v1.Reservation.CostCeilingsEntry
-	nil,                         // 28: outstep.v1.Reservation.UnreservedAmountsEntry
-	nil,                         // 29: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 30: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 31: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 32: outstep.v1.RunSpec.LabelsEntry
-	nil,                         // 33: outstep.v1.Model.BudgetEntry
-	nil,                         // 34: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 35: outstep.v1.Model.MaxUsagePerCallEntry
-	(*Provenance)(nil),          // 36: outstep.v1.Provenance
-	(*KeptInput)(nil),           // 37: outstep.v1.KeptInput
-	(*durationpb.Duration)(nil), // 38: google.protobuf.Duration
-	(*OpenAI)(nil),              // 39: outstep.v1.OpenAI
+	nil,                         // 22: outstep.v1.Run.FinalUsageEntry
+	nil,                         // 23: outstep.v1.Reruns.UsageEntry
+	nil,                         // 24: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 25: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 26: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 27: outstep.v1.Reservation.MaxCostsEntry
+	nil,                         // 28: outstep.v1.Reservation.CostCeilingsEntry
+	nil,                         // 29: outstep.v1.Reservation.UnreservedAmountsEntry
+	nil,                         // 30: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 31: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 32: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 33: outstep.v1.RunSpec.LabelsEntry
+	nil,                         // 34: outstep.v1.Model.BudgetEntry
+	nil,                         // 35: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 36: outstep.v1.Model.MaxUsagePerCallEntry
+	(*Provenance)(nil),          // 37: outstep.v1.Provenance
+	(*KeptInput)(nil),           // 38: outstep.v1.KeptInput
+	(*durationpb.Duration)(nil), // 39: google.protobuf.Duration
+	(*OpenAI)(nil),              // 40: outstep.v1.OpenAI
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
 	16, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
 	15, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	36, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
+	37, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
 	21, // 4: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	9,  // 5: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	7,  // 6: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	22, // 7: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	23, // 8: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	24, // 9: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	25, // 10: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	26, // 11: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
-	27, // 12: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
-	28, // 13: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
-	10, // 14: outstep.v1.Ledger.worker_list:type_name -> outstep.v1.WorkerList
-	29, // 15: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	30, // 16: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	31, // 17: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
-	11, // 18: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
-	37, // 19: outstep.v1.Ledger.kept_input:type_name -> outstep.v1.KeptInput
-	14, // 20: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
-	1,  // 21: outstep.v1.ModelChange.kind:type_name -> outstep.v1.ModelChangeKind
-	2,  // 22: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	20, // 23: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	19, // 24: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
-	17, // 25: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
-	32, // 26: outstep.v1.RunSpec.labels:type_name -> outstep.v1.RunSpec.LabelsEntry
-	38, // 27: outstep.v1.RunSpec.min_step_duration:type_name -> google.protobuf.Duration
-	18, // 28: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
-	3,  // 29: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	39, // 30: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	38, // 31: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	38, // 32: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	33, // 33: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	34, // 34: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	35, // 35: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	4,  // 36: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	8,  // 37: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	13, // 38: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	12, // 39: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	22, // 7: outstep.v1.Run.final_usage:type_name -> outstep.v1.Run.FinalUsageEntry
+	23, // 8: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	24, // 9: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	25, // 10: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	26, // 11: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	27, // 12: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
+	28, // 13: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
+	29, // 14: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
+	10, // 15: outstep.v1.Ledger.worker_list:type_name -> outstep.v1.WorkerList
+	30, // 16: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	31, // 17: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	32, // 18: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	11, // 19: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
+	38, // 20: outstep.v1.Ledger.kept_input:type_name -> outstep.v1.KeptInput
+	14, // 21: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
+	1,  // 22: outstep.v1.ModelChange.kind:type_name -> outstep.v1.ModelChangeKind
+	2,  // 23: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
+	20, // 24: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	19, // 25: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	17, // 26: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
+	33, // 27: outstep.v1.RunSpec.labels:type_name -> outstep.v1.RunSpec.LabelsEntry
+	39, // 28: outstep.v1.RunSpec.min_step_duration:type_name -> google.protobuf.Duration
+	18, // 29: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
+	3,  // 30: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	40, // 31: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	39, // 32: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	39, // 33: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	34, // 34: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	35, // 35: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	36, // 36: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	4,  // 37: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	8,  // 38: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	13, // 39: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	12, // 40: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -2402,7 +2437,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

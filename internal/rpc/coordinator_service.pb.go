@@ -27,7 +27,7 @@ var File_outstep_v1_coordinator_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_service_proto_rawDesc = "" +
 	"\n" +
 	"$outstep/v1/coordinator_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x17outstep/v1/backup.proto\x1a\x1coutstep/v1/coordinator.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x16outstep/v1/relay.proto\x1a\x14outstep/v1/run.proto\x1a\x15outstep/v1/work.proto\x1a\x18outstep/v1/workers.proto2\xc5\b\n" +
+	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x17outstep/v1/backup.proto\x1a\x1coutstep/v1/coordinator.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x16outstep/v1/group.proto\x1a\x16outstep/v1/relay.proto\x1a\x14outstep/v1/run.proto\x1a\x15outstep/v1/work.proto\x1a\x18outstep/v1/workers.proto2\xc3\t\n" +
 	"\x12CoordinatorService\x12I\n" +
 	"\bSchedule\x12\x19.outstep.v1.WorkerMessage\x1a\x1e.outstep.v1.CoordinatorMessage(\x010\x01\x12@\n" +
 	"\x05Relay\x12\x18.outstep.v1.RelayRequest\x1a\x19.outstep.v1.RelayResponse(\x010\x01\x12A\n" +
@@ -39,7 +39,10 @@ const file_outstep_v1_coordinator_service_proto_rawDesc = "" +
 	"\x06Rewind\x12\x19.outstep.v1.RewindRequest\x1a\x1a.outstep.v1.RewindResponse\x12H\n" +
 	"\tSendInput\x12\x1c.outstep.v1.SendInputRequest\x1a\x1d.outstep.v1.SendInputResponse\x12H\n" +
 	"\fReserveRerun\x12\x1f.outstep.v1.ReserveRerunRequest\x1a\x17.outstep.v1.Reservation\x12E\n" +
-	"\vSettleRerun\x12\x1e.outstep.v1.SettleRerunRequest\x1a\x16.google.protobuf.Empty\x12C\n" +
+	"\vSettleRerun\x12\x1e.outstep.v1.SettleRerunRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
+	"\bSetGroup\x12\x1b.outstep.v1.SetGroupRequest\x1a\x16.google.protobuf.Empty\x12;\n" +
+	"\n" +
+	"ListGroups\x12\x16.google.protobuf.Empty\x1a\x15.outstep.v1.GroupList\x12C\n" +
 	"\vGetActivity\x12\x1e.outstep.v1.GetActivityRequest\x1a\x14.outstep.v1.Activity\x12H\n" +
 	"\fExplainAgent\x12\x1f.outstep.v1.ExplainAgentRequest\x1a\x17.outstep.v1.Explanation\x12F\n" +
 	"\vListWorkers\x12\x16.google.protobuf.Empty\x1a\x1f.outstep.v1.ListWorkersResponse\x12@\n" +
@@ -58,23 +61,25 @@ var file_outstep_v1_coordinator_service_proto_goTypes = []any{
 	(*pb.SendInputRequest)(nil),         // 7: outstep.v1.SendInputRequest
 	(*pb.ReserveRerunRequest)(nil),      // 8: outstep.v1.ReserveRerunRequest
 	(*pb.SettleRerunRequest)(nil),       // 9: outstep.v1.SettleRerunRequest
-	(*pb.GetActivityRequest)(nil),       // 10: outstep.v1.GetActivityRequest
-	(*pb.ExplainAgentRequest)(nil),      // 11: outstep.v1.ExplainAgentRequest
-	(*emptypb.Empty)(nil),               // 12: google.protobuf.Empty
-	(*pb.GetLiveMapRequest)(nil),        // 13: outstep.v1.GetLiveMapRequest
-	(*pb.FindWorkersRequest)(nil),       // 14: outstep.v1.FindWorkersRequest
-	(*pb.CoordinatorMessage)(nil),       // 15: outstep.v1.CoordinatorMessage
-	(*pb.RelayResponse)(nil),            // 16: outstep.v1.RelayResponse
-	(*pb.SubmitResponse)(nil),           // 17: outstep.v1.SubmitResponse
-	(*pb.ControlVersion)(nil),           // 18: outstep.v1.ControlVersion
-	(*pb.RewindResponse)(nil),           // 19: outstep.v1.RewindResponse
-	(*pb.SendInputResponse)(nil),        // 20: outstep.v1.SendInputResponse
-	(*pb.Reservation)(nil),              // 21: outstep.v1.Reservation
-	(*pb.Activity)(nil),                 // 22: outstep.v1.Activity
-	(*pb.Explanation)(nil),              // 23: outstep.v1.Explanation
-	(*pb.ListWorkersResponse)(nil),      // 24: outstep.v1.ListWorkersResponse
-	(*pb.LiveMap)(nil),                  // 25: outstep.v1.LiveMap
-	(*pb.WorkerPresence)(nil),           // 26: outstep.v1.WorkerPresence
+	(*pb.SetGroupRequest)(nil),          // 10: outstep.v1.SetGroupRequest
+	(*emptypb.Empty)(nil),               // 11: google.protobuf.Empty
+	(*pb.GetActivityRequest)(nil),       // 12: outstep.v1.GetActivityRequest
+	(*pb.ExplainAgentRequest)(nil),      // 13: outstep.v1.ExplainAgentRequest
+	(*pb.GetLiveMapRequest)(nil),        // 14: outstep.v1.GetLiveMapRequest
+	(*pb.FindWorkersRequest)(nil),       // 15: outstep.v1.FindWorkersRequest
+	(*pb.CoordinatorMessage)(nil),       // 16: outstep.v1.CoordinatorMessage
+	(*pb.RelayResponse)(nil),            // 17: outstep.v1.RelayResponse
+	(*pb.SubmitResponse)(nil),           // 18: outstep.v1.SubmitResponse
+	(*pb.ControlVersion)(nil),           // 19: outstep.v1.ControlVersion
+	(*pb.RewindResponse)(nil),           // 20: outstep.v1.RewindResponse
+	(*pb.SendInputResponse)(nil),        // 21: outstep.v1.SendInputResponse
+	(*pb.Reservation)(nil),              // 22: outstep.v1.Reservation
+	(*pb.GroupList)(nil),                // 23: outstep.v1.GroupList
+	(*pb.Activity)(nil),                 // 24: outstep.v1.Activity
+	(*pb.Explanation)(nil),              // 25: outstep.v1.Explanation
+	(*pb.ListWorkersResponse)(nil),      // 26: outstep.v1.ListWorkersResponse
+	(*pb.LiveMap)(nil),                  // 27: outstep.v1.LiveMap
+	(*pb.WorkerPresence)(nil),           // 28: outstep.v1.WorkerPresence
 }
 var file_outstep_v1_coordinator_service_proto_depIdxs = []int32{
 	0,  // 0: outstep.v1.CoordinatorService.Schedule:input_type -> outstep.v1.WorkerMessage
@@ -87,28 +92,32 @@ var file_outstep_v1_coordinator_service_proto_depIdxs = []int32{
 	7,  // 7: outstep.v1.CoordinatorService.SendInput:input_type -> outstep.v1.SendInputRequest
 	8,  // 8: outstep.v1.CoordinatorService.ReserveRerun:input_type -> outstep.v1.ReserveRerunRequest
 	9,  // 9: outstep.v1.CoordinatorService.SettleRerun:input_type -> outstep.v1.SettleRerunRequest
-	10, // 10: outstep.v1.CoordinatorService.GetActivity:input_type -> outstep.v1.GetActivityRequest
-	11, // 11: outstep.v1.CoordinatorService.ExplainAgent:input_type -> outstep.v1.ExplainAgentRequest
-	12, // 12: outstep.v1.CoordinatorService.ListWorkers:input_type -> google.protobuf.Empty
-	13, // 13: outstep.v1.CoordinatorService.GetLiveMap:input_type -> outstep.v1.GetLiveMapRequest
-	14, // 14: outstep.v1.CoordinatorService.FindWorkers:input_type -> outstep.v1.FindWorkersRequest
-	15, // 15: outstep.v1.CoordinatorService.Schedule:output_type -> outstep.v1.CoordinatorMessage
-	16, // 16: outstep.v1.CoordinatorService.Relay:output_type -> outstep.v1.RelayResponse
-	17, // 17: outstep.v1.CoordinatorService.Submit:output_type -> outstep.v1.SubmitResponse
-	17, // 18: outstep.v1.CoordinatorService.Restore:output_type -> outstep.v1.SubmitResponse
-	18, // 19: outstep.v1.CoordinatorService.GetControlVersion:output_type -> outstep.v1.ControlVersion
-	12, // 20: outstep.v1.CoordinatorService.ControlRun:output_type -> google.protobuf.Empty
-	19, // 21: outstep.v1.CoordinatorService.Rewind:output_type -> outstep.v1.RewindResponse
-	20, // 22: outstep.v1.CoordinatorService.SendInput:output_type -> outstep.v1.SendInputResponse
-	21, // 23: outstep.v1.CoordinatorService.ReserveRerun:output_type -> outstep.v1.Reservation
-	12, // 24: outstep.v1.CoordinatorService.SettleRerun:output_type -> google.protobuf.Empty
-	22, // 25: outstep.v1.CoordinatorService.GetActivity:output_type -> outstep.v1.Activity
-	23, // 26: outstep.v1.CoordinatorService.ExplainAgent:output_type -> outstep.v1.Explanation
-	24, // 27: outstep.v1.CoordinatorService.ListWorkers:output_type -> outstep.v1.ListWorkersResponse
-	25, // 28: outstep.v1.CoordinatorService.GetLiveMap:output_type -> outstep.v1.LiveMap
-	26, // 29: outstep.v1.CoordinatorService.FindWorkers:output_type -> outstep.v1.WorkerPresence
-	15, // [15:30] is the sub-list for method output_type
-	0,  // [0:15] is the sub-list for method input_type
+	10, // 10: outstep.v1.CoordinatorService.SetGroup:input_type -> outstep.v1.SetGroupRequest
+	11, // 11: outstep.v1.CoordinatorService.ListGroups:input_type -> google.protobuf.Empty
+	12, // 12: outstep.v1.CoordinatorService.GetActivity:input_type -> outstep.v1.GetActivityRequest
+	13, // 13: outstep.v1.CoordinatorService.ExplainAgent:input_type -> outstep.v1.ExplainAgentRequest
+	11, // 14: outstep.v1.CoordinatorService.ListWorkers:input_type -> google.protobuf.Empty
+	14, // 15: outstep.v1.CoordinatorService.GetLiveMap:input_type -> outstep.v1.GetLiveMapRequest
+	15, // 16: outstep.v1.CoordinatorService.FindWorkers:input_type -> outstep.v1.FindWorkersRequest
+	16, // 17: outstep.v1.CoordinatorService.Schedule:output_type -> outstep.v1.CoordinatorMessage
+	17, // 18: outstep.v1.CoordinatorService.Relay:output_type -> outstep.v1.RelayResponse
+	18, // 19: outstep.v1.CoordinatorService.Submit:output_type -> outstep.v1.SubmitResponse
+	18, // 20: outstep.v1.CoordinatorService.Restore:output_type -> outstep.v1.SubmitResponse
+	19, // 21: outstep.v1.CoordinatorService.GetControlVersion:output_type -> outstep.v1.ControlVersion
+	11, // 22: outstep.v1.CoordinatorService.ControlRun:output_type -> google.protobuf.Empty
+	20, // 23: outstep.v1.CoordinatorService.Rewind:output_type -> outstep.v1.RewindResponse
+	21, // 24: outstep.v1.CoordinatorService.SendInput:output_type -> outstep.v1.SendInputResponse
+	22, // 25: outstep.v1.CoordinatorService.ReserveRerun:output_type -> outstep.v1.Reservation
+	11, // 26: outstep.v1.CoordinatorService.SettleRerun:output_type -> google.protobuf.Empty
+	11, // 27: outstep.v1.CoordinatorService.SetGroup:output_type -> google.protobuf.Empty
+	23, // 28: outstep.v1.CoordinatorService.ListGroups:output_type -> outstep.v1.GroupList
+	24, // 29: outstep.v1.CoordinatorService.GetActivity:output_type -> outstep.v1.Activity
+	25, // 30: outstep.v1.CoordinatorService.ExplainAgent:output_type -> outstep.v1.Explanation
+	26, // 31: outstep.v1.CoordinatorService.ListWorkers:output_type -> outstep.v1.ListWorkersResponse
+	27, // 32: outstep.v1.CoordinatorService.GetLiveMap:output_type -> outstep.v1.LiveMap
+	28, // 33: outstep.v1.CoordinatorService.FindWorkers:output_type -> outstep.v1.WorkerPresence
+	17, // [17:34] is the sub-list for method output_type
+	0,  // [0:17] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -31,6 +31,8 @@ const (
 	CoordinatorService_SendInput_FullMethodName         = "/outstep.v1.CoordinatorService/SendInput"
 	CoordinatorService_ReserveRerun_FullMethodName      = "/outstep.v1.CoordinatorService/ReserveRerun"
 	CoordinatorService_SettleRerun_FullMethodName       = "/outstep.v1.CoordinatorService/SettleRerun"
+	CoordinatorService_SetGroup_FullMethodName          = "/outstep.v1.CoordinatorService/SetGroup"
+	CoordinatorService_ListGroups_FullMethodName        = "/outstep.v1.CoordinatorService/ListGroups"
 	CoordinatorService_GetActivity_FullMethodName       = "/outstep.v1.CoordinatorService/GetActivity"
 	CoordinatorService_ExplainAgent_FullMethodName      = "/outstep.v1.CoordinatorService/ExplainAgent"
 	CoordinatorService_ListWorkers_FullMethodName       = "/outstep.v1.CoordinatorService/ListWorkers"
@@ -62,6 +64,8 @@ type CoordinatorServiceClient interface {
 	// A client that calls the model itself reserves the cost first, and settles it afterwards.
 	ReserveRerun(ctx context.Context, in *pb.ReserveRerunRequest, opts ...grpc.CallOption) (*pb.Reservation, error)
 	SettleRerun(ctx context.Context, in *pb.SettleRerunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	SetGroup(ctx context.Context, in *pb.SetGroupRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	ListGroups(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.GroupList, error)
 	GetActivity(ctx context.Context, in *pb.GetActivityRequest, opts ...grpc.CallOption) (*pb.Activity, error)
 	ExplainAgent(ctx context.Context, in *pb.ExplainAgentRequest, opts ...grpc.CallOption) (*pb.Explanation, error)
 	ListWorkers(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.ListWorkersResponse, error)
@@ -190,6 +194,26 @@ func (c *coordinatorServiceClient) SettleRerun(ctx context.Context, in *pb.Settl
 	return out, nil
 }
 
+func (c *coordinatorServiceClient) SetGroup(ctx context.Context, in *pb.SetGroupRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, CoordinatorService_SetGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorServiceClient) ListGroups(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.GroupList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.GroupList)
+	err := c.cc.Invoke(ctx, CoordinatorService_ListGroups_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorServiceClient) GetActivity(ctx context.Context, in *pb.GetActivityRequest, opts ...grpc.CallOption) (*pb.Activity, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(pb.Activity)
@@ -264,6 +288,8 @@ type CoordinatorServiceServer interface {
 	// A client that calls the model itself reserves the cost first, and settles it afterwards.
 	ReserveRerun(context.Context, *pb.ReserveRerunRequest) (*pb.Reservation, error)
 	SettleRerun(context.Context, *pb.SettleRerunRequest) (*emptypb.Empty, error)
+	SetGroup(context.Context, *pb.SetGroupRequest) (*emptypb.Empty, error)
+	ListGroups(context.Context, *emptypb.Empty) (*pb.GroupList, error)
 	GetActivity(context.Context, *pb.GetActivityRequest) (*pb.Activity, error)
 	ExplainAgent(context.Context, *pb.ExplainAgentRequest) (*pb.Explanation, error)
 	ListWorkers(context.Context, *emptypb.Empty) (*pb.ListWorkersResponse, error)
@@ -309,6 +335,12 @@ func (UnimplementedCoordinatorServiceServer) ReserveRerun(context.Context, *pb.R
 }
 func (UnimplementedCoordinatorServiceServer) SettleRerun(context.Context, *pb.SettleRerunRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SettleRerun not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) SetGroup(context.Context, *pb.SetGroupRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetGroup not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) ListGroups(context.Context, *emptypb.Empty) (*pb.GroupList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListGroups not implemented")
 }
 func (UnimplementedCoordinatorServiceServer) GetActivity(context.Context, *pb.GetActivityRequest) (*pb.Activity, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
@@ -482,6 +514,42 @@ func _CoordinatorService_SettleRerun_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CoordinatorService_SetGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.SetGroupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServiceServer).SetGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorService_SetGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServiceServer).SetGroup(ctx, req.(*pb.SetGroupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CoordinatorService_ListGroups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServiceServer).ListGroups(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorService_ListGroups_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServiceServer).ListGroups(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _CoordinatorService_GetActivity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(pb.GetActivityRequest)
 	if err := dec(in); err != nil {
@@ -602,6 +670,14 @@ var CoordinatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SettleRerun",
 			Handler:    _CoordinatorService_SettleRerun_Handler,
+		},
+		{
+			MethodName: "SetGroup",
+			Handler:    _CoordinatorService_SetGroup_Handler,
+		},
+		{
+			MethodName: "ListGroups",
+			Handler:    _CoordinatorService_ListGroups_Handler,
 		},
 		{
 			MethodName: "GetActivity",

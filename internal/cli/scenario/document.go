@@ -35,6 +35,8 @@ type document struct {
 	Params          string            `json:"params"`
 	ParamChanges    []paramChange     `json:"param_changes"`
 	Labels          map[string]string `json:"labels"`
+	Group           string            `json:"group"`
+	Priority        int32             `json:"priority"`
 	Agents          struct {
 		fileLayout
 		File     string `json:"file"`
@@ -141,7 +143,10 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		Radius: document.Radius, MaxSpeed: document.MaxSpeed, Metric: metric,
 		MaxSkew: document.MaxSkew, MaxNeighbors: document.MaxNeighbors, Model: model, Params: document.Params,
 		Lookahead: document.Lookahead, CounterNames: slices.Sorted(slices.Values(document.CounterNames)),
-		Labels: document.Labels, MaxAgents: document.MaxAgents,
+		Labels: document.Labels, MaxAgents: document.MaxAgents, Priority: document.Priority,
+	}
+	if document.Group != pb.DefaultGroup { // Both spellings must give equal specs.
+		spec.Group = document.Group
 	}
 	if document.MinStepDuration != 0 {
 		spec.MinStepDuration = durationpb.New(document.MinStepDuration)

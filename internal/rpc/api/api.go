@@ -108,7 +108,9 @@ type RunStatus struct {
 	// AgentsDigest is the hexadecimal SHA-256 of the submitted initial states and carried messages.
 	AgentsDigest string `json:"agents_digest"`
 	// Labels are those of the latest submission.
-	Labels map[string]string `json:"labels"`
+	Labels   map[string]string `json:"labels"`
+	Group    string            `json:"group"`
+	Priority int               `json:"priority"`
 	// RewindID changes with each rewind.
 	RewindID string `json:"rewind_id"`
 	// Activity is nil if the coordinator did not answer. LastError and StalledSeconds are then unknown.

@@ -53,7 +53,7 @@ func (ledger *Ledger) SetModel(model *pb.Model, runningCalls ...RunningCall) {
 	ledger.entry.RecordMaxCosts()
 	ledger.entry.Spec.Model = model
 	ledger.names = slices.Sorted(maps.Keys(model.GetBudget()))
-	ledger.selectCostSamples(ledger.names)
+	ledger.selectCostSamples(slices.Concat(ledger.names, ledger.groupPart.listNames()))
 	if ledger.isStarted {
 		ledger.updateReportedCosts(runningCalls)
 	}

@@ -59,6 +59,7 @@ type Ledger struct {
 	// These are the latencies of the slowest success and of the slowest canceled call.
 	maxSuccessLatency, maxCanceledLatency time.Duration
 
+	groupPart    groupPart
 	registry     *Registry
 	onCorrection func()
 	accounts     [accountCount]account
@@ -126,6 +127,7 @@ func (ledger *Ledger) PrepareVersion(demand Demand) *pb.Ledger {
 		next.Calls, next.ReservedCalls = next.Calls+next.ReservedCalls, reservedCount
 	}
 	ledger.exportAccounts(next, reservedCount > 0 || demand.HasUnreportedCalls)
+	ledger.commitCalls(next)
 	isUnsettled := next.ReservedCalls > 0 || next.WorkerList != nil
 	ledger.prepared = append(ledger.prepared, reservation{next.Version, ledger.startCount + reservedCount, isUnsettled})
 	return next

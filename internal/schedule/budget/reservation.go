@@ -67,7 +67,7 @@ func (ledger *Ledger) getReservationSize(demand Demand) int64 {
 		return 0
 	}
 	size := max(int64(ledger.renewal.size), slotCount/slotsPerReservedCall, min(slotCount, minBurstSize))
-	size = min(size, demand.RemainingStepCount)
+	size = ledger.limitByGroup(min(size, demand.RemainingStepCount))
 	if len(ledger.names) == 0 { // This runs twice for each decision.
 		return size
 	}

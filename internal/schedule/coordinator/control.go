@@ -100,18 +100,17 @@ func (core *Core) isRequestOfDeletedRun(name string, id uint64) bool {
 	return slices.Contains(core.deletedRequestKeys, computeRequestKey(name, id))
 }
 
-// keepRequestIDs saves the request ids of a deleting entry in the roster. It must precede the entry's removal.
-func (core *Core) keepRequestIDs(entry *pb.Run) {
+// keepRequestIDs adds the request ids of a deleting entry to the roster, which must be proposed before its removal.
+func (core *Core) keepRequestIDs(entry *pb.Run) (isChanged bool) {
 	keys := slices.Clip(core.deletedRequestKeys)
 	for _, id := range entry.GetControlRequestIds() {
 		if !core.isRequestOfDeletedRun(entry.GetName(), id) {
 			keys = append(keys, computeRequestKey(entry.GetName(), id))
 		}
 	}
-	if len(keys) > len(core.deletedRequestKeys) {
-		core.deletedRequestKeys = keys[max(0, len(keys)-maxDeletedRequestCount):]
-		core.proposeRoster()
-	}
+	isChanged = len(keys) > len(core.deletedRequestKeys)
+	core.deletedRequestKeys = keys[max(0, len(keys)-maxDeletedRequestCount):]
+	return isChanged
 }
 
 // finishControl answers a request that is still pending. Unless reply has an error, the request has taken effect.

@@ -62,6 +62,8 @@ type Core struct {
 
 	catalog    *catalog.Catalog
 	dispatcher *dispatch.Dispatcher
+	// groups has those of the roster. They are replaced, never modified.
+	groups map[string]*pb.Group
 	// runs has every running or paused run.
 	runs             map[world.RunUID]*activeRun
 	advancedRuns     []*activeRun
@@ -109,6 +111,7 @@ func New(config Config) *Core {
 	}
 	core.dispatcher.Executor, core.dispatcher.ReportPolicy = config.Execution.Executor, config.ReportPolicy
 	core.activeInputKeys = map[inputRequestKey]bool{}
+	core.restoreGroups(config.Roster)
 	var completedUIDs []world.RunUID
 	for _, uid := range core.catalog.ListUIDs() {
 		switch entry := core.catalog.Get(uid); {

@@ -23,6 +23,11 @@ func (core *Core) putEntry(entry *pb.Run) {
 	if run != nil {
 		entry.Ledger = core.prepareLedger(run)
 	}
+	if run != nil && !entry.IsActive() {
+		entry.RecordFinalUsage(run.load.sumProgress())
+	}
+	core.addEndedUsage(core.catalog.Get(world.RunUID(entry.GetUid())), -1)
+	core.addEndedUsage(entry, 1)
 	core.catalog.Put(entry)
 	core.proposeCommand(&pb.Command{Kind: &pb.Command_PutRun{PutRun: entry}})
 	if run != nil {
@@ -134,6 +139,9 @@ func (core *Core) resumeRun(request *controlRequest, allowsModelChange bool, onD
 		}
 		run := core.runs[uid]
 		resumeErr := core.catalog.Get(uid).CheckBudgets(run.load.sumProgress())
+		if cause := run.schedule.DescribeGroupExhaustion(); resumeErr == nil && cause != "" {
+			resumeErr = errors.New(cause)
+		}
 		if found != nil {
 			resumeErr = errors.New(found.FormatReason(run.description))
 		} else if resumeErr != nil && run.schedule.IsIdleUntil(run.getFinalStep()) {
@@ -201,7 +209,10 @@ func (core *Core) stopRun(request *controlRequest, state pb.RunState, onDone fun
 // next coordinator until all records are gone.
 func (core *Core) dropRun(uid world.RunUID, onDropped func()) {
 	command := &pb.Command{Kind: &pb.Command_DropRun{DropRun: uint64(uid)}}
-	core.keepRequestIDs(core.catalog.Get(uid))
+	entry := core.catalog.Get(uid)
+	if hasNewUsage := core.keepGroupUsage(entry); core.keepRequestIDs(entry) || hasNewUsage {
+		core.proposeRoster()
+	}
 	core.afterCommands(func() {
 		core.afterStagingCheck(uid, func() {
 			core.proposeToOtherShards(nil, func(int) *pb.Command { return command }, func() {

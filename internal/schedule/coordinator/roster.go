@@ -153,7 +153,7 @@ func (core *Core) proposeRoster() []dispatch.WorkerID {
 	ids := slices.Sorted(maps.Keys(core.listedWorkers))
 	list := &pb.Roster{
 		StandbyRuns: core.listStandbyRuns(), DeletedRequestKeys: core.deletedRequestKeys,
-		WorkerLists: core.listWorkerLists(),
+		WorkerLists: core.listWorkerLists(), Groups: core.listSavedGroups(),
 	}
 	for _, id := range ids {
 		list.WorkerIds = append(list.WorkerIds, uint64(id))

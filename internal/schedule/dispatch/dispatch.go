@@ -154,6 +154,8 @@ type Dispatcher struct {
 // Statistics covers all runs.
 type Statistics struct {
 	WorkerCount, SlotCount, BusySlotCount int
+	// DemandedSlotCount is the number of slots that the runs could use.
+	DemandedSlotCount int
 	// LostCallCount counts calls that were given up because their worker left.
 	LostCallCount int64
 	// StartRateLimit is the number of calls a second that overloaded servers can handle, or 0 without overload.
@@ -202,6 +204,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	}
 	dispatcher.recheckUnsavedResults(now)
 	dispatcher.startRechecks()
+	dispatcher.updateGroups()
 	for _, run := range dispatcher.changedRuns {
 		run.enforceBudgets()
 		run.enforceQuotaDelay(now)

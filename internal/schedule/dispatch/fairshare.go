@@ -34,10 +34,12 @@ func (dispatcher *Dispatcher) getFairShare(runningCount int) int {
 type slotShares struct {
 	// neededCount is the number of slots that the answered runs can use.
 	runCount, neededCount, fairShare int
+	demandedCount                    int
 }
 
 func (dispatcher *Dispatcher) computeShares(now time.Duration) (shares slotShares) {
 	for _, run := range dispatcher.activeRuns {
+		shares.demandedCount += run.countDemandedSlots()
 		if run.isRunning() {
 			shares.runCount++
 		}
@@ -54,6 +56,7 @@ func (dispatcher *Dispatcher) computeShares(now time.Duration) (shares slotShare
 func (dispatcher *Dispatcher) limitSlots(now time.Duration) {
 	if dispatcher.isFullPass {
 		dispatcher.shares = dispatcher.computeShares(now)
+		dispatcher.statistics.DemandedSlotCount = dispatcher.shares.demandedCount
 	}
 	slotCount, shares := dispatcher.statistics.SlotCount, dispatcher.shares
 	neededCount := shares.neededCount

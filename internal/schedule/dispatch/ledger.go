@@ -13,7 +13,7 @@ const countRetention = 10 * time.Minute
 
 func (run *Run) getDemand() budget.Demand {
 	demand := budget.Demand{HasUnreportedCalls: run.callCounts.running+run.unreportedCallCount > 0}
-	if run.isRunning() {
+	if run.isRunning() && !run.yieldsReservation() {
 		demand.SlotCount = int64(min(run.dispatcher.statistics.SlotCount, run.countAgents()))
 		demand.RemainingStepCount = run.getRemainingStepCount()
 	}

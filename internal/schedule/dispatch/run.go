@@ -121,7 +121,9 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	}
 	dispatcher.addedCount++
 	dispatcher.unpausedCount++
-	run.deadline.run, run.group, run.sequenceNumber = run, dispatcher.queue.getGroup(""), dispatcher.addedCount
+	run.deadline.run, run.sequenceNumber = run, dispatcher.addedCount
+	run.group, run.priority = dispatcher.queue.getGroup(spec.GetGroupName()), spec.GetPriority()
+	run.ledger.JoinGroup(run.group.budget)
 	dispatcher.runs = append(dispatcher.runs, run)
 	run.SetModel(spec.GetModel())
 	dispatcher.runsByUID[run.uid] = run
@@ -149,6 +151,7 @@ func (dispatcher *Dispatcher) RemoveRun(run *Run) {
 		}
 	}
 	dispatcher.registry.RemoveLedger(run.uid)
+	run.ledger.LeaveGroup()
 	delete(dispatcher.runsByUID, run.uid)
 	run.releaseWaiters(math.MaxUint64)
 	dispatcher.unlistRun(run)

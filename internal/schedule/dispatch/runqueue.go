@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/budget"
 )
 
 // The next slot goes to the group with the fewest running calls for its weight, within that to the highest priority,
@@ -24,6 +25,7 @@ type runQueue struct {
 
 type group struct {
 	heapNode
+	groupSpending
 	weight float64
 	// runningCount is the sum of queuedRun.runningCount, also of the runs that are in no heap.
 	runningCount int
@@ -77,7 +79,9 @@ func (first *group) precedes(second *group) bool {
 
 func (queue *runQueue) getGroup(name string) *group {
 	if queue.groupsByName[name] == nil {
-		queue.groupsByName[name] = &group{weight: 1, lanesByKey: map[string]*lane{}}
+		queue.groupsByName[name] = &group{
+			weight: 1, lanesByKey: map[string]*lane{}, groupSpending: groupSpending{budget: budget.NewGroup(name)},
+		}
 	}
 	return queue.groupsByName[name]
 }
@@ -155,7 +159,7 @@ func (queue *runQueue) restoreSkipped(now time.Duration) {
 	queue.skippedLanes, queue.skippedRuns = queue.skippedLanes[:0], queue.skippedRuns[:0]
 }
 
-// isStartable covers the conditions for a call that only an event of the run or its deadline can change.
+// isStartable covers the conditions for a call that only an event of the run, its deadline or a full pass can fulfill.
 func (run *Run) isStartable(now time.Duration) bool {
 	return run.hasStartableStep() && run.limiter.GetNextStartTime() <= now
 }

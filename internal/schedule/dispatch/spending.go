@@ -23,7 +23,7 @@ func (run *Run) countCallsInFlight() int { return run.callCounts.running + run.c
 // isWithinLimits covers the user's limits and budgets, apart from the time of the next start.
 func (run *Run) isWithinLimits() bool {
 	return run.limiter.AdmitsCall(run.callCounts.running+run.unreportedCallCount) &&
-		run.ledger.AdmitsCall(run.countCallsInFlight())
+		run.ledger.AdmitsCall(run.countCallsInFlight()) && run.ledger.IsAdmittedByGroup()
 }
 
 // SetProgress reports the sum of the shards' progress: before Start, and then whenever it changes.
@@ -53,6 +53,7 @@ func (run *Run) recordStart(now time.Duration, started *call) {
 	run.ready.CountStart()
 	run.ledger.ObserveStart(started.worker.ID)
 	started.worker.counts.AddCalls(run.uid, 1)
+	run.updateGroupSpending()
 	run.limiter.ObserveStart(now, run.callCounts.running)
 }
 
@@ -89,6 +90,10 @@ func (run *Run) recordAbandonedResult(call *call) {
 
 // IsBudgetPauseDue reports whether a budget will pause the run once its scoreboard is settled.
 func (run *Run) IsBudgetPauseDue() bool {
+	return run.isOwnBudgetPauseDue() || run.findGroupPause() != ""
+}
+
+func (run *Run) isOwnBudgetPauseDue() bool {
 	// Without a call waiting, the remaining steps may all be idle.
 	return len(run.model.GetBudget()) > 0 && run.isRunning() && run.getRemainingStepCount() > 0 &&
 		run.ready.Len()+len(run.retries.delayedAgents) > 0 && run.ledger.IsPauseDue(run.countCallsInFlight())
@@ -96,7 +101,10 @@ func (run *Run) IsBudgetPauseDue() bool {
 
 // enforceBudgets pauses an unfinished run that a budget blocks permanently.
 func (run *Run) enforceBudgets() {
-	if !run.IsBudgetPauseDue() {
+	if cause := run.findGroupPause(); cause != "" && run.isSettled() {
+		run.requestPause(Pause{Cause: cause})
+	}
+	if !run.isOwnBudgetPauseDue() {
 		return
 	}
 	decided := run.ledger.DecidePause(run.countCallsInFlight(), run.isSettled())

@@ -24,7 +24,7 @@ func TestLostWorkerRepeatsOnlyUnsavedSteps(t *testing.T) {
 	require.Len(t, repeated, 2)
 	require.ElementsMatch(t, []world.AgentStep{starts[1].AgentStep, starts[2].AgentStep},
 		[]world.AgentStep{repeated[0].AgentStep, repeated[1].AgentStep})
-	require.Equal(t, Statistics{WorkerCount: 1, SlotCount: 3, BusySlotCount: 2, LostCallCount: 2},
+	require.Equal(t, Statistics{WorkerCount: 1, SlotCount: 3, BusySlotCount: 2, DemandedSlotCount: 2, LostCallCount: 2},
 		fixture.GetStatistics())
 	require.EqualValues(t, 5, run.ledger.CountCalls())
 }

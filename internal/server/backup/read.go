@@ -176,6 +176,7 @@ func (reader *Reader) ReadTrailer() (*pb.BackupTrailer, error) {
 	expectedSpec.Origin, expectedSpec.Labels = later.GetSpec().GetOrigin(), later.GetSpec().GetLabels()
 	expectedSpec.MaxSkew = min(later.GetSpec().GetMaxSkew(), int32(reader.cut.rules.MaxSkew))
 	expectedSpec.MinStepDuration = later.GetSpec().GetMinStepDuration()
+	expectedSpec.Priority = later.GetSpec().GetPriority()
 	expectedSpec.KeepHighestMaxSkew(earlier.GetSpec())
 	if expectedSpec.HasBirths() {
 		expectedSpec.MaxAgents = max(expectedSpec.MaxAgents, later.GetSpec().GetMaxAgents())

@@ -111,6 +111,8 @@ func NewHandler(config Config) http.Handler {
 		{"POST", "/v1/cluster/membership", handler.serveMembershipChange},
 		{"POST", "/v1/cluster/recover", handler.serveRecovery},
 		{"POST", "/v1/cluster/scrub", handler.serveScrub},
+		{"GET", "/v1/groups", handler.serveGroupList},
+		{"PUT", "/v1/groups/{group}", handler.serveGroupChange},
 		{"GET", "/v1/tokens", handler.serveTokenList},
 		{"POST", "/v1/tokens", handler.serveTokenCreation},
 		{"POST", "/v1/tokens/{token_id}/revoke", handler.serveRevocation},

@@ -156,7 +156,7 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 		api.InitResult{}, api.WorkerList{}, api.Worker{},
 		api.MembershipResult{}, api.RecoveryRequest{}, api.Recovery{}, api.ClusterHealth{}, api.ServerHealth{},
 		api.ShardHealth{}, api.OutputList{}, api.OutputEntry{}, api.Failure{},
-		api.TokenRequest{}, api.Token{}, api.TokenList{},
+		api.TokenRequest{}, api.Token{}, api.TokenList{}, api.GroupChange{}, api.Group{}, api.GroupList{},
 		api.ScrubRequest{}, api.ScrubProgress{}, api.CorruptReplica{},
 	} {
 		examples[reflect.TypeOf(value).Name()], err = json.Marshal(value)

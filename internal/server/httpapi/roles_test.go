@@ -28,13 +28,13 @@ var routesByRole = map[pb.Role]string{
 		GET RUN/agents/{id}/inbox/{t}, GET RUN/undelivered/{t}, GET RUN/totals, GET RUN/snapshots/{t}, GET RUN/stream,
 		GET RUN/records, POST RUN/scan, GET /v1/cluster, GET /v1/cluster/health, GET /v1/cluster/servers,
 		GET /v1/cluster/workers, GET /metrics,
-		GET RUN/inputs`,
+		GET /v1/groups, GET RUN/inputs`,
 	pb.Role_ROLE_INPUT: `POST RUN/inputs`,
 	pb.Role_ROLE_WRITE: `PUT RUN, PUT RUN/backup, POST RUN/pause, POST RUN/resume, POST RUN/cancel, POST RUN/delete,
 		POST RUN/rewind, POST RUN/reruns/reserve, POST RUN/reruns/settle`,
 	pb.Role_ROLE_CLUSTER: `POST /v1/cluster/init, POST /v1/cluster/membership, POST /v1/cluster/recover,
 		POST /v1/cluster/scrub, GET /v1/tokens, POST /v1/tokens, POST /v1/tokens/{token_id}/revoke,
-		GET /debug/pprof/profile, GET /debug/pprof/trace, GET /debug/pprof/{name}`,
+		PUT /v1/groups/{group}, GET /debug/pprof/profile, GET /debug/pprof/trace, GET /debug/pprof/{name}`,
 }
 
 // tokenStore has one token of each role, whose id is the role.

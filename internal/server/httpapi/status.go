@@ -151,6 +151,7 @@ func buildStatus(
 	result.ServiceVersions = provenance.ListServiceVersions(run)
 	result.AgentsDigest = fmt.Sprintf("%x", run.GetAgentsDigest())
 	result.RewindID, result.Labels = formatRewindID(run), spec.GetLabels()
+	result.Group, result.Priority = spec.GetGroupName(), int(spec.GetPriority())
 	result.TimeFraction = result.EstimateTimeFraction()
 	if run.IsActive() {
 		result.PauseStep = world.Step(run.GetPauseStep())

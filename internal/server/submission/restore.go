@@ -91,6 +91,7 @@ func restoreRun(
 func buildRestoredEntry(trailer *pb.BackupTrailer, progress *pb.Progress) *pb.Run {
 	entry := proto.CloneOf(trailer.GetRun())
 	entry.RewindGeneration, entry.Ledger = 0, buildRestoredLedger(trailer, progress)
+	entry.RecordFinalUsage(progress)
 	catalog.CloseSteps(entry, trailer.GetProgress().GetMinStep())
 	switch {
 	case entry.GetState() == pb.RunState_RUN_STATE_CANCELED:

@@ -31,7 +31,7 @@ var (
 		"model.max_skipped_steps",
 		"model.openai.prompt_cache_key", "model.openai.served_models", "model.openai.context_tokens",
 		"model.openai.stream", "model.openai.allow_prose",
-		"labels", "max_skew", "min_step_duration",
+		"labels", "priority", "max_skew", "min_step_duration",
 		"param_changes", // The coordinator checks their steps.
 	}
 	answerSettingPrefixes = []string{"model.version", "model.openai", "model.stub"}

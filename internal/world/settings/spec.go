@@ -71,6 +71,7 @@ func ValidatePartialSpec(spec *pb.RunSpec) error {
 			pb.DispatchOrder_DISPATCH_ORDER_AUTO, pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP),
 		validateParams(spec.GetParams()),
 		validateLabels(spec.GetLabels()),
+		validateGroupKeys(spec),
 		validateEffects(spec),
 		validateMaxAgents(spec),
 		validateTimeouts(model),

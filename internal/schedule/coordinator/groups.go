@@ -1,0 +1,102 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/catalog"
+	"outstep/internal/world"
+	"outstep/internal/world/settings"
+)
+
+// A group's spending has three parts: the ledgers of its active runs, the entries of its ended ones, and
+// pb.Group.DeletedUsage. One roster moves a deleting entry to the third part and lists its UID, so that a
+// successor counts it once.
+
+// maxGroupCount bounds the groups that have settings, since each roster has all of them.
+const maxGroupCount = 10_000
+
+// GroupRequested changes the settings of a group. The request must be valid.
+type GroupRequested struct {
+	Request RequestID
+	Change  *pb.SetGroupRequest
+}
+
+// restoreGroups precedes the activation of runs.
+func (core *Core) restoreGroups(previous *pb.Roster) {
+	core.groups = map[string]*pb.Group{}
+	for _, group := range previous.GetGroups() {
+		core.groups[group.GetName()] = group
+		core.dispatcher.SetGroup(group)
+		core.dispatcher.AddEndedUsage(group.GetName(), group.GetDeletedUsage(), 1)
+	}
+	for _, uid := range core.catalog.ListUIDs() {
+		core.addEndedUsage(core.catalog.Get(uid), 1)
+	}
+}
+
+// addEndedUsage does nothing for an entry that is nil, staging, active or part of DeletedUsage.
+func (core *Core) addEndedUsage(entry *pb.Run, factor float64) {
+	name := entry.GetSpec().GetGroupName()
+	if entry.GetState() != pb.RunState_RUN_STATE_STAGING && !entry.IsActive() &&
+		!slices.Contains(core.groups[name].GetDeletingUids(), entry.GetUid()) {
+		core.dispatcher.AddEndedUsage(name, entry.ComputeGroupUsage(nil), factor)
+	}
+}
+
+func (core *Core) copyGroup(name string) *pb.Group {
+	return proto.CloneOf(cmp.Or(core.groups[name], &pb.Group{Name: name}))
+}
+
+// keepGroupUsage reports whether it has changed the roster, which must then be proposed before the entry's removal.
+func (core *Core) keepGroupUsage(entry *pb.Run) (isChanged bool) {
+	group := core.copyGroup(entry.GetSpec().GetGroupName())
+	if entry.GetState() != pb.RunState_RUN_STATE_DELETING || slices.Contains(group.GetDeletingUids(), entry.GetUid()) {
+		return false
+	}
+	isRemoved := func(uid uint64) bool { return core.catalog.Get(world.RunUID(uid)) == nil }
+	group.DeletingUids = append(slices.DeleteFunc(group.DeletingUids, isRemoved), entry.GetUid())
+	usage := entry.ComputeGroupUsage(nil)
+	for name, amount := range group.GetDeletedUsage() {
+		usage[name] += amount
+	}
+	group.DeletedUsage, core.groups[group.GetName()] = usage, group
+	return true
+}
+
+func (event GroupRequested) applyTo(core *Core) {
+	group := core.copyGroup(event.Change.GetName())
+	proto.Merge(group, &pb.Group{Weight: event.Change.GetWeight(), Budget: event.Change.GetBudget()})
+	maps.DeleteFunc(group.Budget, func(_ string, amount float64) bool { return amount == 0 })
+	err := settings.ValidateGroupBudget(group.GetBudget())
+	if err != nil {
+		err = catalog.NewRefusal(catalog.WrongState, "%s", err)
+	} else if core.groups[group.GetName()] == nil && len(core.groups) >= maxGroupCount {
+		err = catalog.NewRefusal(catalog.WrongState, "the cluster is at its limit of %d groups", maxGroupCount)
+	} else {
+		core.groups[group.GetName()] = group
+		core.proposeRoster()
+		core.afterCommands(func() { core.dispatcher.SetGroup(group) }) // No call uses a budget before it is saved.
+	}
+	core.sendReply(Reply{Request: event.Request, Err: err})
+}
+
+func (core *Core) listSavedGroups() (groups []*pb.Group) {
+	for _, name := range slices.Sorted(maps.Keys(core.groups)) {
+		groups = append(groups, core.groups[name])
+	}
+	return groups
+}
+
+// ListGroups returns the settings and the spending of every group that a run or a request has named.
+func (core *Core) ListGroups() *pb.GroupList {
+	groups := core.dispatcher.ListGroups()
+	for _, group := range groups {
+		group.Budget = core.groups[group.GetName()].GetBudget()
+	}
+	return &pb.GroupList{Groups: groups}
+}
