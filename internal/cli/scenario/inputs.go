@@ -88,6 +88,8 @@ func (list *InputList) scanLines(visit func(line int, input world.ExternalInput)
 		input, err := api.ParseInput(lines.Bytes())
 		if err == nil && input.Step == api.NoStep {
 			err = errors.New("an input in a list needs a step")
+		} else if err != nil && count == 0 && bytes.HasPrefix(bytes.TrimSpace(lines.Bytes()), []byte("[")) {
+			err = errors.New("expected one object on each line, got an array; an array belongs in inputs.list")
 		}
 		if err := cmp.Or(err, settings.CheckRange("step", input.Step, 1, world.MaxStep)); err != nil {
 			return locateError(list.name, line, errors.New(err.Error())) // A KeyError would name a scenario's key.

@@ -76,7 +76,11 @@ func readInputMember(decoder *jsontext.Decoder, input *world.ExternalInput, seen
 				world.MaxIDBytes, value)
 		}
 	default:
-		step, err := strconv.ParseUint(string(value), 10, 64)
+		digits := []byte(value)
+		if whole, fraction, _ := bytes.Cut(value, []byte(".")); len(bytes.Trim(fraction, "0")) == 0 {
+			digits = whole // Data frames write 5 as 5.0.
+		}
+		step, err := strconv.ParseUint(string(digits), 10, 64)
 		if input.Step = world.Step(min(step, world.MaxStep+1)); err != nil {
 			return fmt.Errorf("step must be an integer that is not negative, got %.64s", value)
 		}
