@@ -27,8 +27,9 @@ atomic write that backups use. Neither build time was measured.
 
 ## Costs and limits
 
-- The leader of shard 0 scans, decompresses and compresses every record, and scans the open steps again at each increment. That was not measured with
-  large records. A scan that takes the known clocks, as a resumed feed does, and passes the workers' frames on, would remove most of it.
+- The leader of shard 0 scans and uploads every record. With 12.5 KB records at about 3,500 steps/s, my first version decompressed and compressed them
+  again, and that server took 390 µs a step. With the workers' frames it took 203. Each is one run on a loaded machine, where 160 is usual without an archive.
+- Each increment scans the open steps again. A scan that takes the known clocks, as a resumed feed does, would avoid that.
 - Nothing checks an object after it was written, except `restore --check`. A leader notices only a lost newest manifest or a replaced bucket.
 - Objects of failed increments and of discarded histories stay.
 - A run that is deleted before its next increment loses those steps. A restored run is archived again whole, under its new UID.

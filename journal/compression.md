@@ -13,7 +13,7 @@ old encoding. Only the store's decoder accepts the new section, and any other fa
 | A frame for each value | Not built. A read of `private` would skip `output`, but the short frames compress worse, and a read already paid for a block of 32 KiB. |
 | Compress small records too | Not built. Blocks store 300 B of prose at 0.54, and a frame of that size saves little. |
 | The leader decompresses to validate | Not built. It would add a decompression to the busiest server. The section has the sizes, which bound a read's memory, and a wrong frame fails only the reads of its record. |
-| Pass frames on to clients and backups | Not built. Every consumer's memory bound would have to count decompressed bytes. |
+| Pass frames on to clients and backups | Not built. Every consumer's memory bound would have to count decompressed bytes. Only the [archive](archive.md) takes them. |
 | Pebble's adaptive compression, to skip the frames | Measured with 5.5 KB of random bytes: 4.5 µs a record in the compressor became 2.9. Zstandard already gives up early and stores the block as it is. Not kept, since it samples at random. |
 
 Old, restored and reused records have no frame, and Pebble compresses them as before. Digests hash the stored bytes, which all replicas get from

@@ -852,6 +852,7 @@ type ScanRecordsRequest struct {
 	OmitPrivate   bool    `protobuf:"varint,10,opt,name=omit_private,json=omitPrivate,proto3" json:"omit_private,omitempty"`
 	OmitOutput    bool    `protobuf:"varint,11,opt,name=omit_output,json=omitOutput,proto3" json:"omit_output,omitempty"`
 	OmitCosts     bool    `protobuf:"varint,12,opt,name=omit_costs,json=omitCosts,proto3" json:"omit_costs,omitempty"`
+	KeepsFrames   bool    `protobuf:"varint,80,opt,name=keeps_frames,json=keepsFrames,proto3" json:"keeps_frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +967,13 @@ func (x *ScanRecordsRequest) GetOmitOutput() bool {
 func (x *ScanRecordsRequest) GetOmitCosts() bool {
 	if x != nil {
 		return x.OmitCosts
+	}
+	return false
+}
+
+func (x *ScanRecordsRequest) GetKeepsFrames() bool {
+	if x != nil {
+		return x.KeepsFrames
 	}
 	return false
 }
@@ -2129,7 +2137,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x04wait\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\x05R\bmaxBytes\x12\x1d\n" +
 	"\n" +
-	"first_step\x18< \x01(\x05R\tfirstStep\"\xa5\x03\n" +
+	"first_step\x18< \x01(\x05R\tfirstStep\"\xc8\x03\n" +
 	"\x12ScanRecordsRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1d\n" +
 	"\n" +
@@ -2148,7 +2156,8 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\vomit_output\x18\v \x01(\bR\n" +
 	"omitOutput\x12\x1d\n" +
 	"\n" +
-	"omit_costs\x18\f \x01(\bR\tomitCosts\"\x86\x01\n" +
+	"omit_costs\x18\f \x01(\bR\tomitCosts\x12!\n" +
+	"\fkeeps_frames\x18P \x01(\bR\vkeepsFrames\"\x86\x01\n" +
 	"\x12FetchValuesRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12(\n" +
 	"\x04keys\x18\x02 \x03(\v2\x14.outstep.v1.ValueKeyR\x04keys\x12\x1e\n" +

@@ -6,7 +6,7 @@ const MinCompressedBytes = 4 << 10
 
 // CompressedValues holds the large values of a record from its worker to the store's files, so that no server
 // compresses them again. A large value is a Private.Bytes, PrivateDelta.Bytes or Output of more than MaxInlineBytes,
-// which no summary needs. The record's own field is then nil. A store returns only decompressed records.
+// which no summary needs. The record's own field is then nil. Only the archive reads them from a store.
 type CompressedValues struct {
 	// Frame is one Zstandard frame with the values in the order below, or nil if the record is not compressed.
 	Frame []byte

@@ -193,3 +193,18 @@ func TestArchiveURLsAreChecked(t *testing.T) {
 	startOutstep(t, "runs", "--archive", "file://"+t.TempDir()).requireExit(1, "the URL has no archive")
 	startOutstep(t, "restore", "--all").requireExit(2, "--all needs --archive")
 }
+
+func TestArchiveKeepsCompressedValuesAndTheirDeltas(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	model := startModel(t, func(call *call) { // Every third private value is whole, and the others are large deltas.
+		private := string(drawText(call.Step/3, 12_000)) + string(drawText(1000+call.Step, 5000))
+		call.sendResponse(http.StatusOK, fmt.Sprintf(`{"private":%q,"output":%q}`, private, private[:2000]))
+	})
+	url := "file://" + t.TempDir()
+	original := startArchivedCluster(t, url, 2).submitRun(t, model.writeScenario(t, 7, buildAgentLines(2)...))
+	exported := original.waitAndExport()
+	require.Contains(t, exported, string(drawText(1007, 5000)))
+	original.waitUntilArchived(7)
+	require.Equal(t, exported, runOutstep(t, "export", original.id, "--archive", url))
+}

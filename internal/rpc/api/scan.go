@@ -49,6 +49,8 @@ type Selection struct {
 	Omitted Omission     `json:"omit"`
 	// AllowUnsaved skips the steps that are not saved, instead of refusing the scan.
 	AllowUnsaved bool `json:"allow_unsaved"`
+	// KeepsFrames leaves the world.CompressedValues of later steps compressed. No client can set it.
+	KeepsFrames bool `json:"-"`
 }
 
 // AgentRange holds the index of its first agent, and the index after its last.

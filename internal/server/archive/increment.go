@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxIncrementBytes of uncompressed records end an increment at the next complete step. That bounds what a failure
+	// maxIncrementBytes of records end an increment at the next complete step. That bounds what a failure
 	// repeats, and lets other runs have their turn.
 	maxIncrementBytes = 256 << 20
 	idsPerBlock       = targetBlockBytes / world.MaxIDBytes
@@ -213,7 +213,7 @@ func (increment *increment) writeRecords(
 		// A scan resolves the references of its first step, so that is the last archived one, which it then skips.
 		firstStep := max(archivedStep, world.Step(increment.run.GetSpec().GetFirstStep()))
 		err = increment.cluster.ScanHistory(ctx, increment.run, &api.ScanRequest{
-			Selection:  api.Selection{FirstStep: firstStep, LastStep: lastStep, AllowUnsaved: true},
+			Selection:  api.Selection{FirstStep: firstStep, LastStep: lastStep, AllowUnsaved: true, KeepsFrames: true},
 			ResumeStep: archivedStep + 1,
 		}, id, addRecord)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/internal/world/frames"
 )
 
 // prefetchedObjectCount objects are downloaded ahead of their use.
@@ -61,7 +62,7 @@ func (cursor *recordCursor) advance() error {
 		}
 		cursor.remaining = block.GetRecords()
 	}
-	remaining, err := world.DecodeRecord(cursor.remaining, &cursor.record)
+	remaining, err := world.DecodeStoredRecord(cursor.remaining, &cursor.record)
 	if err != nil {
 		return bucketError{cursor.key, err}
 	}
@@ -119,17 +120,28 @@ func (snapshot snapshot) ScanStoredRecords(
 	}
 	takeObject, stop := snapshot.layout.prefetchObjects(ctx, keys)
 	defer stop()
+	var content, decompressed []byte
+	visitCursor := func(cursor *recordCursor) error {
+		if cursor.record.Compressed.Frame == nil {
+			return visit(&cursor.record, cursor.encoded)
+		}
+		if err := frames.DecompressRecord(&cursor.record, &content); err != nil {
+			return bucketError{cursor.key, err}
+		}
+		decompressed = world.AppendRecord(decompressed[:0], &cursor.record)
+		return visit(&cursor.record, decompressed)
+	}
 	for open := (cursorHeap{}); len(open)+len(unopened) > 0; {
 		if len(open) == 0 || len(unopened) > 0 && compareCursors(unopened[0], open[0]) < 0 {
-			content, err := takeObject()
+			object, err := takeObject()
 			if err != nil {
 				return err
 			}
-			unopened[0].readBlock = openBlocks(unopened[0].key, content)
+			unopened[0].readBlock = openBlocks(unopened[0].key, object)
 			heap.Push(&open, unopened[0]) // It is the lowest.
 			unopened[0], unopened = nil, unopened[1:]
 		} else if cursor := open[0]; cursor.record.Step >= firstStep {
-			if err := visit(&cursor.record, cursor.encoded); err != nil {
+			if err := visitCursor(cursor); err != nil {
 				return err
 			}
 		}

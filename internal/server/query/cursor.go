@@ -65,7 +65,11 @@ func (cursor *scanCursor) readRecord(ctx context.Context, record *world.Record) 
 		}
 	}
 	batch := cursor.stream.batch
-	remaining, err := world.DecodeRecord(batch, record)
+	decodeRecord := world.DecodeRecord
+	if cursor.selection.KeepsFrames {
+		decodeRecord = world.DecodeStoredRecord
+	}
+	remaining, err := decodeRecord(batch, record)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +116,7 @@ func (cursor *scanCursor) buildRequest() *pb.ScanRecordsRequest {
 	request := &pb.ScanRecordsRequest{
 		Run:       newRecordSource(cursor.shard, cursor.run),
 		FirstStep: int32(selection.FirstStep), LastStep: int32(selection.LastStep),
-		AsStored: cursor.asStored, AllowUnsaved: selection.AllowUnsaved,
+		AsStored: cursor.asStored, AllowUnsaved: selection.AllowUnsaved, KeepsFrames: selection.KeepsFrames,
 		ResumeStep: int32(cursor.next.Step), ResumeAgent: int32(cursor.next.Agent),
 		OmitPublic: omitted.Public, OmitPrivate: omitted.Private, OmitOutput: omitted.Output, OmitCosts: omitted.Costs,
 	}

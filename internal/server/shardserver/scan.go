@@ -21,7 +21,8 @@ func (server *server) ScanRecords(request *pb.ScanRecordsRequest, stream rpc.Sha
 	scan := store.ScanRequest{
 		FirstStep: world.Step(request.GetFirstStep()), LastStep: world.Step(request.GetLastStep()), Agents: agents,
 		AsStored: request.GetAsStored(), AllowUnsaved: request.GetAllowUnsaved(),
-		OmitPublic: request.GetOmitPublic(), OmitPrivate: request.GetOmitPrivate(),
+		KeepsFrames: request.GetKeepsFrames(),
+		OmitPublic:  request.GetOmitPublic(), OmitPrivate: request.GetOmitPrivate(),
 		OmitOutput: request.GetOmitOutput(), OmitCosts: request.GetOmitCosts(),
 		ResumeAt: world.AgentStep{
 			Agent: world.AgentIndex(request.GetResumeAgent()), Step: world.Step(request.GetResumeStep()),

@@ -23,6 +23,8 @@ type ScanRequest struct {
 	AllowUnsaved bool
 	// An omitted value is not looked up. The costs are the input digest, the latency and the usage.
 	OmitPublic, OmitPrivate, OmitOutput, OmitCosts bool
+	// KeepsFrames returns each compressed record that is not resolved as it is, whatever is omitted.
+	KeepsFrames bool
 }
 
 // scan reads the records of one run. Every agent has every step up to its clock, so a step's ordinal, its rank

@@ -106,6 +106,10 @@ func (segment *segment) addRecord(reader *recordReader, encoded []byte, resoluti
 		return err
 	}
 	isCompressed := record.Compressed.Frame != nil
+	if isCompressed && segment.KeepsFrames && !segment.isResolved(record.Step) {
+		segment.chunk, segment.stepCount = append(segment.chunk, encoded...), segment.stepCount+1
+		return segment.checkSize(len(segment.chunk))
+	}
 	if !segment.needsFrame(&record.Compressed) {
 		record.Compressed = world.CompressedValues{}
 	} else if err := reader.decompressRecord(); err != nil {
