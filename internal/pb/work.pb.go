@@ -908,8 +908,10 @@ type CoordinatorMessage struct {
 	ReturnedSaveIds []uint64 `protobuf:"varint,12,rep,packed,name=returned_save_ids,json=returnedSaveIds,proto3" json:"returned_save_ids,omitempty"`
 	// With is_heartbeat: only the relay is known to run. The message spares the worker a probe, but renews no lease.
 	IsCoordinatorSilent bool `protobuf:"varint,13,opt,name=is_coordinator_silent,json=isCoordinatorSilent,proto3" json:"is_coordinator_silent,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For the shards of saved_ids that pace any run.
+	PacedRuns     []*PacedRuns `protobuf:"bytes,80,rep,name=paced_runs,json=pacedRuns,proto3" json:"paced_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorMessage) Reset() {
@@ -1045,6 +1047,13 @@ func (x *CoordinatorMessage) GetIsCoordinatorSilent() bool {
 		return x.IsCoordinatorSilent
 	}
 	return false
+}
+
+func (x *CoordinatorMessage) GetPacedRuns() []*PacedRuns {
+	if x != nil {
+		return x.PacedRuns
+	}
+	return nil
 }
 
 // Task requests at most one attempt. The coordinator owns all retries.
@@ -1334,7 +1343,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x99\x05\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xcf\x05\n" +
 	"\x12CoordinatorMessage\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\x12&\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x10.outstep.v1.TaskR\x05tasks\x12,\n" +
@@ -1351,7 +1360,9 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	" \x01(\bR\visHeartbeat\x12\x1b\n" +
 	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
 	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
-	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xca\x04\n" +
+	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\x124\n" +
+	"\n" +
+	"paced_runs\x18P \x03(\v2\x15.outstep.v1.PacedRunsR\tpacedRuns\"\xca\x04\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -1418,8 +1429,9 @@ var file_outstep_v1_work_proto_goTypes = []any{
 	(*SaveRequest)(nil),         // 14: outstep.v1.SaveRequest
 	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
 	(*Run)(nil),                 // 16: outstep.v1.Run
-	(*Input)(nil),               // 17: outstep.v1.Input
-	(*InputCursor)(nil),         // 18: outstep.v1.InputCursor
+	(*PacedRuns)(nil),           // 17: outstep.v1.PacedRuns
+	(*Input)(nil),               // 18: outstep.v1.Input
+	(*InputCursor)(nil),         // 19: outstep.v1.InputCursor
 }
 var file_outstep_v1_work_proto_depIdxs = []int32{
 	5,  // 0: outstep.v1.WorkerMessage.announcement:type_name -> outstep.v1.Announcement
@@ -1440,13 +1452,14 @@ var file_outstep_v1_work_proto_depIdxs = []int32{
 	13, // 15: outstep.v1.CallReport.responder:type_name -> outstep.v1.Responder
 	16, // 16: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
 	10, // 17: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
-	17, // 18: outstep.v1.Task.input:type_name -> outstep.v1.Input
-	18, // 19: outstep.v1.Task.input_cursor:type_name -> outstep.v1.InputCursor
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 18: outstep.v1.CoordinatorMessage.paced_runs:type_name -> outstep.v1.PacedRuns
+	18, // 19: outstep.v1.Task.input:type_name -> outstep.v1.Input
+	19, // 20: outstep.v1.Task.input_cursor:type_name -> outstep.v1.InputCursor
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_work_proto_init() }

@@ -82,6 +82,9 @@ func (session *session) takeSaves(table *calltable.Table) (taken []*pb.SessionSa
 // applySaveResults requires worker.mutex.
 func (session *session) applySaveResults(table *calltable.Table, message *pb.CoordinatorMessage) {
 	now := time.Now()
+	for _, paced := range message.GetPacedRuns() {
+		table.SetPacedRuns(int(paced.GetShard()), paced.GetRunUids())
+	}
 	for _, id := range message.GetSavedIds() {
 		if saver, records := session.removeUnanswered(now, id); saver != nil {
 			saver.returnCount = 0

@@ -50,3 +50,12 @@ func TestSessionSave_IsSentToTheLeaderIfItGetsNoAnswer(t *testing.T) {
 		require.Empty(t, cluster.modelCalls)
 	})
 }
+
+func TestSessionSave_ExcludesAPacedRun(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
+		cluster, session := startSession(t, calltable.Limits{})
+		session.outgoing <- &pb.CoordinatorMessage{PacedRuns: []*pb.PacedRuns{{RunUids: []uint64{testUID}}}}
+		session.completeCall(&pb.Task{CallId: 1})
+		require.Nil(t, receive(t, cluster.saves).returnSave)
+	})
+}

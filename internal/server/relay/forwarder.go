@@ -168,7 +168,11 @@ func (stream *saveStream) HandleResponse(response *pb.SaveResponse) error {
 		return fmt.Errorf("applied_request_count changed from %d to %d with %d requests outstanding",
 			stream.appliedRequestCount, response.GetAppliedRequestCount(), len(stream.requests))
 	}
+	paced := &pb.PacedRuns{Shard: int32(stream.shard), RunUids: response.GetPacedRunUids()}
 	for _, origin := range slices.Concat(stream.requests[:newCount]...) {
+		if len(paced.RunUids) > 0 { // A paced stream tells its worker when the pacing ends.
+			origin.reportPacedRuns(paced)
+		}
 		origin.reportResult(true)
 	}
 	stream.requests = slices.Delete(stream.requests, 0, int(newCount))

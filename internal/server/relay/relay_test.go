@@ -275,6 +275,21 @@ func TestSaves_AreMergedAndAcknowledgedOnlyOnceApplied(t *testing.T) {
 	})
 }
 
+func TestSaves_TellTheirWorkerWhichRunsArePaced(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		session := f.startSession(remoteNodeID)
+		f.sendSave(session, 1, 100)
+		stream := <-f.saveStreams
+		_, err := stream.TakeRequest(f.Context())
+		require.NoError(f, err)
+		require.NoError(f, stream.HandleResponse(&pb.SaveResponse{AppliedRequestCount: 1, PacedRunUids: []uint64{5}}))
+		paced := f.receiveMessage(session).PacedRuns
+		require.Len(f, paced, 1)
+		require.Equal(f, []uint64{5}, paced[0].RunUids)
+		require.Empty(f, f.receiveMessage(session).PacedRuns)
+	})
+}
+
 func TestSaves_OfABacklogAreDividedIntoBoundedRequests(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const requestCount, savesPerRequest = 8, 16

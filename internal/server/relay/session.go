@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,8 @@ type session struct {
 	// resultMutex guards the ids of the saves that the next message answers.
 	resultMutex           sync.Mutex
 	savedIDs, returnedIDs []uint64
+	// pacedRuns has at most one element for each shard.
+	pacedRuns []*pb.PacedRuns
 }
 
 func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleServer, first *pb.WorkerMessage) error {
@@ -165,7 +168,8 @@ func (session *session) sendMessage(message *pb.CoordinatorMessage) {
 	defer session.sendMutex.Unlock()
 	session.resultMutex.Lock()
 	message.SavedIds, message.ReturnedSaveIds = session.savedIDs, session.returnedIDs
-	session.savedIDs, session.returnedIDs = nil, nil
+	message.PacedRuns = session.pacedRuns
+	session.savedIDs, session.returnedIDs, session.pacedRuns = nil, nil, nil
 	session.postponeHeartbeat(time.Now(), message.GetIsCoordinatorSilent())
 	session.resultMutex.Unlock()
 	// Send marshals its argument before it returns. Only tracing or a stats handler, which are off, would retain it.
@@ -197,6 +201,14 @@ func (session *session) requestHeartbeat(now time.Time, isCoordinatorSilent bool
 type saveOrigin struct {
 	session *session
 	id      uint64
+}
+
+func (origin saveOrigin) reportPacedRuns(paced *pb.PacedRuns) {
+	session := origin.session
+	session.resultMutex.Lock()
+	defer session.resultMutex.Unlock()
+	isOutdated := func(earlier *pb.PacedRuns) bool { return earlier.GetShard() == paced.GetShard() }
+	session.pacedRuns = append(slices.DeleteFunc(session.pacedRuns, isOutdated), paced)
 }
 
 func (origin saveOrigin) reportResult(isSaved bool) {
