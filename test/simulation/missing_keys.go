@@ -40,9 +40,13 @@ func (r *replica) mayLackKey() bool { return hasFile(r.fs, r.machine.directory+m
 // deleteKey removes a record, summary, message or digest that every replica has applied. Half are of the last steps.
 // Half of the messages lose their digest too.
 func (s *Simulation) deleteKey(r *replica) bool {
+	return s.deleteKeyOfKind(r, drawElement(s, []string{"r", "r", "r", "r", "s", "u", "u+", "v", "w", "x", "nz"}))
+}
+
+// deleteKeyOfKind takes a prefix, followed by "+" if the key's digest is lost too.
+func (s *Simulation) deleteKeyOfKind(r *replica, kind string) bool {
 	var keys [][]byte
-	prefix, losesDigest := strings.CutSuffix(
-		drawElement(s, []string{"r", "r", "r", "r", "s", "u", "u+", "v", "w", "x", "nz"}), "+")
+	prefix, losesDigest := strings.CutSuffix(kind, "+")
 	for request := (&pb.PageRequest{Start: []byte(prefix), End: []byte(prefix + "\xff\xff")}); ; {
 		page := must(r.machine.ReadPage(request))
 		if keys, request.Start = append(keys, page.Keys...), page.End; bytes.Equal(page.End, request.End) {

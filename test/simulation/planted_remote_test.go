@@ -32,6 +32,23 @@ func (focus remoteFocus) runSeed(index uint64) (Result, error) {
 	return runScript(seed, nil, func(s *Simulation) { s.injectLoadFaults([]fault{{"load fault", focus.inject}}) })
 }
 
+// runMissingMessageSeed removes messages from the stores before a new coordinator reads the inboxes. Among all
+// missing keys, that happens in about 1 of 500 seeds.
+func runMissingMessageSeed(index uint64) (Result, error) {
+	seed := findSeedFrom(firstMissingKeySeed+1000*index, func(s *Simulation) bool {
+		return s.hasRemoteEffects && s.lookahead > 1 && s.slotCount > 1
+	})
+	loseMessages := func(s *Simulation, target *server) bool {
+		for range 4 {
+			if r := target.getReplica(s.random.IntN(s.shardCount)); r != nil && s.haveIntactVoters(hasQuorum, target) {
+				s.deleteKeyOfKind(r, "u")
+			}
+		}
+		return s.crashCoordinator(target)
+	}
+	return runScript(seed, nil, func(s *Simulation) { s.injectLoadFaults([]fault{{"missing messages", loseMessages}}) })
+}
+
 // plantedRemoteBugs are searched in the seeds with remote effects.
 var plantedRemoteBugs = []plantedBug{
 	{

@@ -196,6 +196,8 @@ func runSeedForBug(bugName string, index uint64) (Result, error) {
 		return Run(firstCorruptionSeed+index, nil)
 	case "missing keys":
 		return Run(firstMissingKeySeed+index, nil)
+	case "missing messages":
+		return runMissingMessageSeed(index)
 	case "remote":
 		return Run(firstRemoteSeed+index, nil)
 	case "inputs":

@@ -11,7 +11,7 @@ var plantedBugs = slices.Concat(
 
 var plantedCoreBugs = []plantedBug{
 	{
-		"missing keys: unverified inbox", "storage/store/messages.go",
+		"missing messages: unverified inbox", "storage/store/messages.go",
 		"reader.passedRanges[prefixMessage]...)", "reader.passedRanges[prefixMessage][:0]...)", "wrong inbox",
 	},
 	{
