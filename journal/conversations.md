@@ -48,3 +48,4 @@ So the graph sets the speed, and the scheduler reaches 0.93 of the bound.
 
 `--tick-steps N` computes a loop with a barrier every N steps. Within a tick, a call waits only for the results that it reads, and the tick takes the larger of its
 longest chain and its total latency over the slots. That favors the loop, which is the safe error for a forecast of the gain.
+For the scenes with a step for each turn, it computes 39.8 s and 0.71x. The loop took 39.3 s and the run 57.3 s, which is 0.69x; the lockstep columns still say 1.52x.

@@ -80,10 +80,11 @@ many servers omit the usage only from streams, so `stream` could silently disabl
 
 | Change | What it closes | Cost |
 | --- | --- | --- |
-| Status 500, 502 or 503 resets the measurements, like a lost connection | A restart behind a gateway | At most one search a minute |
+| The first reply after status 500, 502 or 503 resets the measurements | A restart behind a gateway | At most one search a minute |
 | So do 5 s without a call, after at least 50 calls | A restart during a pause, which no call notices | At most one search for 50 calls |
 | An audit after every 100 replies that relied on a measurement. It is padding of the size that they relied on, and a cut pauses the run. | Any other shorter context, late. With a share s of short servers, after 100 / s replies of a worker on average. | 1% more calls, about 2% more prompt tokens |
 
+The first version reset them at the error itself. The outage's calls then became probes, each failure counted as too long, and the 150 steps after four failures took 215 calls.
 The audit first reset the measurements instead of pausing. In a mixed pool the next probe then reaches a long server and restores them, so it must pause, and the user must name the
 shortest context. It begins with a random number, since a server that omits cached tokens would report a constant prompt as cut. A marker at the start of each prompt, which the reply must
 repeat, was rejected by reasoning: it changes every record, small models fail at it, and servers keep the first tokens.

@@ -67,13 +67,17 @@ func (caller *Caller) callCompletions(
 	if failure != nil {
 		if failure.Outcome == pb.Outcome_OUTCOME_UNREACHABLE {
 			contexts.ResetBounds()
-		} else if failure.Status == 0 && ctx.Err() == nil || slices.Contains(gatewayStatuses, failure.Status) {
-			// The connection to the server was lost, or that of its gateway.
+		} else if failure.Status == 0 && ctx.Err() == nil { // The connection was lost.
 			target.resetLimiter.Do(contexts.ResetBounds)
+		} else if slices.Contains(gatewayStatuses, failure.Status) {
+			contexts.MayHaveRestarted.Store(true)
 		}
 		explainErrorResponse(target, pending, failure)
 		failure.Usage = openai.ParseUsage(failure.Response)
 		return Result{}, failure
+	}
+	if contexts.MayHaveRestarted.Load() { // During the outage, each failed probe would have counted as too long.
+		target.resetLimiter.Do(contexts.ResetBounds)
 	}
 	attempt.waitForProbes(ctx, func(bool) <-chan struct{} { return pending.FindDecidingProbe(received.body) })
 	var usage []world.Usage

@@ -137,9 +137,9 @@ func TestCompletion_AuditsOfAConstantContextCostOneCallInAHundred(t *testing.T) 
 
 func TestCompletion_MeasuresTheContextAgainAfterARestartBehindAGateway(t *testing.T) {
 	server := &contextServer{policy: cutPolicies["Clamps"], contextTokens: 1 << 20, replyTokens: 200}
-	var isDown atomic.Bool
+	var failureCount atomic.Int32
 	gateway := openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
-		if isDown.Swap(false) {
+		if failureCount.Add(-1) >= 0 {
 			writer.WriteHeader(http.StatusBadGateway)
 		} else {
 			server.respond(writer, request)
@@ -149,11 +149,24 @@ func TestCompletion_MeasuresTheContextAgainAfterARestartBehindAGateway(t *testin
 	spec.Model.Urls[0] = startService(t, gateway.ServeHTTP).URL + "/v1"
 	caller := newTestCaller(t, spec, nil)
 	requireWholeReply(t, attempt, caller)
-	isDown.Store(true)
-	_, failure := runStep(t, attempt, caller)
-	require.Equal(t, http.StatusBadGateway, failure.Status)
+	causeOutage := func() {
+		for failureCount.Store(4); failureCount.Load() > 0; {
+			_, failure := runStep(t, attempt, caller)
+			require.Equal(t, http.StatusBadGateway, failure.Status)
+		}
+	}
+	causeOutage()
 	server.contextTokens = server.originalTokens + 100
 	requireTruncationError(t, attempt, caller)
+
+	server.contextTokens, caller = 1<<20, newTestCaller(t, spec, nil)
+	requireWholeReply(t, attempt, caller)
+	causeOutage()
+	server.callCount = 0
+	for index := range 20 {
+		requireWholeReply(t, newTextAttempt(testPhrases[0], 200+3*index), caller)
+	}
+	require.Equal(t, 22, server.callCount, "one discarded reply and one probe")
 }
 
 func TestCompletion_MeasuresTheContextAgainAfterAPause(t *testing.T) {

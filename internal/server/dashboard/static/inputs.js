@@ -42,7 +42,7 @@ export class InputPanel {
         createText("", decodeEscapes(body) + (agent === "null" ? " (to all)" : ""))));
     getElement("inputs-section").hidden = rows.length === 0 && !isActive(run);
     getElement("input-form").hidden = !isActive(run);
-    updateChildren("inputs-note", run.input_count > maxLoadedCount ? `among the run's latest ${maxLoadedCount}` : "by due step");
+    updateChildren("inputs-note", run.input_count > maxLoadedCount ? `among the run's latest ${maxLoadedCount}` : "with the step at which each is due");
     updateChildren("inputs", ...rows);
   }
 

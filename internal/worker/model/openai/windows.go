@@ -2,6 +2,7 @@ package openai
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -9,6 +10,8 @@ import (
 type ContextWindows struct {
 	// URLIndex identifies the URL in the run.
 	URLIndex int
+	// MayHaveRestarted is set by the caller, and cleared by a reset of the bounds.
+	MayHaveRestarted atomic.Bool
 
 	mutex            sync.Mutex
 	byRequestedModel map[string]*modelWindows
@@ -77,6 +80,7 @@ func (windows *ContextWindows) ResetBounds() {
 }
 
 func (windows *ContextWindows) resetAllBounds() {
+	windows.MayHaveRestarted.Store(false)
 	for _, models := range windows.byRequestedModel {
 		models.expected.resetBounds() // It has no served name before the first response.
 		for _, window := range models.byServedModel {
