@@ -97,6 +97,8 @@ town it runs the lockstep reference, because the generator that builds no reques
   decide it. Workers now report such results.
 - 1 of 400 simulated seeds repeated a call. A rollback led to a history that removed the agent, which discards its later results, and a second
   rollback brought the first history back. The oracle now treats that like a failed recheck.
+- With all shards rolled back, a parent's kept call saved the birth again, and the dispatcher canceled the child's kept call. It now keeps it. If the child gets another
+  index, the call is still repeated, as the guarantees allow for one that depends on a lost step.
 
 ## Cost
 
@@ -107,6 +109,22 @@ CPU time, which is that of all of outstep's processes, says anything. 100,000 li
 | --- | --- | --- | --- |
 | Without `max_agents` | 10,000 | 75 s | 401 MiB |
 | A quarter of the agents replaced in each step | 110,752 | 88 s | 488 MiB |
+
+## Balance
+
+A child stays on its parent's shard, so the shards' populations drift apart. These are the medians of 21 runs of a model in which each agent spawns and is removed
+independently, as in the stub. Each figure is the fullest shard's agents over the mean.
+
+| Initial agents | Steps | Birth and removal share | 3 shards | 12 shards |
+| --- | --- | --- | --- | --- |
+| 100,000 | 36 | 0.25, 0.25 | 1.01 | 1.06 |
+| 100,000 | 5,000 | 0.01, 0.01 | 1.05 | 1.19 |
+| 100 | 140 | 0.1, 0.05 | 1.25 | 1.77 |
+| 20,000 | 5,000 | 0.25, 0.25 | 1.36 | 2.85 |
+| 1 | 17 | 1, 0 | 3 | 12 |
+
+So it takes a thousand generations or a handful of founders to matter, and only in a run whose shards limit it. Moving a child would make a birth a commit on two shards.
+A fork spreads the agents again.
 
 ## Open
 

@@ -5,11 +5,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/internal/world"
 )
 
 const allowGuesses = "model.prediction.no_side_effects=true"
@@ -144,4 +146,34 @@ func TestTownWithAMessageDelayContinuesFromABackup(t *testing.T) {
 	restored.startSubmit(path, "--set", "model.budget.calls=5000", "--set", allowGuesses).requireExit(0)
 	restored.runCommand("resume")
 	require.Equal(t, expected, restored.waitAndExport())
+}
+
+// Step 1 of "parent" waits for an hour, so nothing decides the result of step 2 of "ada".
+func TestInterruptDoesNotWaitForHeldResults(t *testing.T) {
+	t.Parallel()
+	for name, settings := range map[string]string{"guess": "message_delay: 1", "name": "max_agents: 9"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			model := startModel(t, func(call *call) {
+				switch {
+				case call.Agent.ID == "parent":
+					call.Header().Set("Retry-After", "3600")
+					call.sendResponse(http.StatusTooManyRequests, "")
+				case call.Step == 2 && name == "name":
+					childID := world.DeriveChildID("parent", 1, 0)
+					call.sendResponse(http.StatusOK, fmt.Sprintf(`{"follows":[%q]}`, childID))
+				default:
+					respondIdle(call)
+				}
+			})
+			path := model.writeScenario(t, 2, `{"id":"ada","x":0,"y":0}`, `{"id":"parent","x":99,"y":0}`)
+			addSettings(t, path, "lookahead: 4", settings)
+			process := startOutstep(t, "run", path, "--workers", "1", "--data-dir", t.TempDir(), "--set", allowGuesses)
+			waitUntil(t, "step 2 is called", func() bool {
+				return slices.ContainsFunc(model.getCalls(), func(call *call) bool { return call.Step == 2 })
+			})
+			process.signalGroup(syscall.SIGINT)
+			process.requireExit(1, "interrupted")
+		})
+	}
 }

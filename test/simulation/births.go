@@ -182,6 +182,14 @@ func (t *task) followsRemoval() bool {
 	return isRemoved(records) && len(records) <= int(t.Step)
 }
 
+// hasIndexOfLostBirth reports whether a rollback has lost the birth of the agent of both tasks, which has since got
+// another index. A worker announces only the index, so that call of a lost step's descendant is repeated.
+func (t *task) hasIndexOfLostBirth(later *task) bool {
+	firstStep, isChild := world.ParseChildID(t.request.Agent.ID)
+	birth := runStep{t.Run, world.AgentStep{Agent: t.oracleStep.Agent, Step: firstStep}}
+	return isChild && t.Agent != later.Agent && t.worker.lossTimes[birth] >= t.assignTime
+}
+
 // selectEnvelopes turns the messages of a mailbox into those to the task's agent, as package query does. Without a
 // flood, no inbox overflows, so the cursor is the start of a step.
 func (t *task) selectEnvelopes(messages []*pb.Message) (inbox []world.InboxMessage) {

@@ -134,6 +134,7 @@ func (s *Simulation) checkRepetition(t *task) {
 		switch {
 		case s.deployments.hasChanged(): // The earlier response may have had a refused version.
 		case wasRecordLost || earlier.wasGuessOfLostMessage() || t.hasLostLease() || earlier.hasLostLease():
+		case earlier.hasIndexOfLostBirth(t):
 		case slices.Contains(t.unknownWorkers, earlier.worker):
 			// No server had a record of that worker. journal/oracle-exemptions.md explains why this is permitted.
 			s.counts["repeated call of an unknown worker"]++

@@ -8,6 +8,9 @@ import (
 // In a run with births, agentCount and savedStepCount cover only the living agents, as if each had existed from the
 // run's first step. So the estimates of the remaining work assume that the population stays as it is.
 
+// minVacantStepCount is the least distance from an agent's last step to the first step of its index's next agent.
+const minVacantStepCount = 3
+
 // ReserveAgents makes every index below count valid, in a run with births.
 func (run *Run) ReserveAgents(count int) {
 	run.agents = scoreboard.Extend(run.agents, count)
@@ -31,7 +34,7 @@ func (run *Run) AddChild(first world.AgentStep, id string, state world.State) bo
 	if !run.board.AddChild(first, id, state) {
 		return false
 	}
-	run.resetAgent(first.Agent)
+	run.resetAgent(first)
 	run.undecided.isOutdated = run.undecided.isOutdated || run.undecided.childIDs[id]
 	run.agentCount++
 	run.savedStepCount += int64(first.Step - run.firstStep)
@@ -41,17 +44,22 @@ func (run *Run) AddChild(first world.AgentStep, id string, state world.State) bo
 // RemoveAgent is scoreboard.Scoreboard.RemoveAgent.
 func (run *Run) RemoveAgent(agent world.AgentIndex) {
 	run.board.RemoveAgent(agent)
-	run.resetAgent(agent)
+	// No later agent of the index has a call for an earlier step.
+	run.resetAgent(world.AgentStep{Agent: agent, Step: run.board.GetClock(agent) + minVacantStepCount})
 	run.agentCount--
 	run.savedStepCount -= int64(run.board.GetClock(agent) - run.firstStep)
 }
 
-// resetAgent cancels the calls of the index. Only a worker that outlived a rollback can have announced one.
-func (run *Run) resetAgent(agent world.AgentIndex) {
+// resetAgent cancels the calls of the index up to last.Step. A later one has outlived a rollback that lost its agent's
+// birth. If that agent gets the index again, the call passes its recheck.
+func (run *Run) resetAgent(last world.AgentStep) {
+	agent := last.Agent
 	for call := range run.listCalls(agent) {
-		run.cancelCall(call)
+		if call.Step <= last.Step {
+			run.cancelCall(call)
+		}
 	}
-	run.agents[agent] = agentState{}
+	run.agents[agent] = agentState{calls: run.agents[agent].calls}
 	if model := run.getPredictor().motionModel; model != nil {
 		model.motions[agent] = motion{}
 	}

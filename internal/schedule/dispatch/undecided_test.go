@@ -67,3 +67,17 @@ func TestUndecidedResultIsConfirmedOnceTheScoreboardHasTheBirthOrItsStep(t *test
 		require.Equal(t, []Assignment{start.Assignment}, fixture.Confirms)
 	}
 }
+
+func TestAnnouncedCallOfAChildOutlivesTheLossOfItsBirth(t *testing.T) {
+	fixture := newFixture(t, 1)
+	run, start, childID := fixture.addUndecidedResult(&pb.Model{})
+	kept := Start{Assignment: Assignment{2, 7}, Run: start.Run, AgentStep: world.AgentStep{Agent: 2, Step: 2}}
+	fixture.addWorker(2, 1, kept)
+	require.True(t, run.AddChild(world.AgentStep{Agent: 2, Step: 1}, childID, run.GetState(1)))
+	run.Advance(1, run.GetState(1))
+	for _, started := range fixture.takeStarts(time.Second) {
+		require.NotEqual(t, kept.AgentStep, started.AgentStep)
+	}
+	require.Empty(t, fixture.Cancels)
+	require.Len(t, fixture.rechecks, 1)
+}

@@ -137,6 +137,7 @@ export function createAgentButton(id, key) {
 // The causes nearby and max_skew are what the phases blocked and throttled normally mean.
 const causeLabels = {
   followed: " by an agent that it follows", traveler: " by a traveler", lookahead: " by lookahead",
+  message_delay: " by message_delay",
   min_step_duration: " by min_step_duration",
 };
 
