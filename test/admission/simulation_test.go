@@ -33,6 +33,8 @@ type history struct {
 	loadFailureCount int
 	// repeatCount counts the calls after the first window that timed out or were canceled within one normal phase.
 	repeatCount int
+	// abandonedCount counts all accepted calls that timed out or were canceled.
+	abandonedCount int
 	// retryAfterEnds has, for each phase, the time at which its last Retry-After ends.
 	retryAfterEnds []time.Duration
 	backend.Counters
@@ -334,6 +336,9 @@ func (simulation *simulation) recordOutcome(ended *call, outcome pb.Outcome) {
 	if outcome == pb.Outcome_OUTCOME_REJECTED {
 		endTime := &simulation.retryAfterEnds[ended.phaseIndex]
 		*endTime = max(*endTime, simulation.now+ended.refusal.retryAfter)
+	}
+	if ended.isAccepted && outcome != pb.Outcome_OUTCOME_SUCCEEDED {
+		simulation.abandonedCount++
 	}
 	switch {
 	case ended.refusal.isCausedByLoad:

@@ -12,12 +12,15 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/schedule/dispatch"
+	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -142,4 +145,36 @@ func TestTheFirstSeedsStayNearTheBestFixedLimits(t *testing.T) {
 func TestEqualSeedsGiveEqualHistories(t *testing.T) {
 	test := generateScenario(8)
 	require.Equal(t, simulateScenario(test, dispatch.New(1)), simulateScenario(generateScenario(8), dispatch.New(1)))
+}
+
+func TestAfterATenfoldSlowdownNearlyAllPaidCallsAreSaved(t *testing.T) {
+	const capacity, latency, startTime, duration = 32, 0.2, 20 * time.Second, 100 * time.Second
+	for _, overload := range []string{backend.OverloadQueue, backend.OverloadShare} {
+		for _, timeout := range []time.Duration{10 * time.Second, time.Minute} {
+			for _, slowdown := range []condition{{Slowdown: 10}, {CapacityFactor: 0.1}} {
+				result := simulateScenario(&scenario{
+					capacity: capacity, timeScale: latency, distribution: distributionNarrow, timeout: timeout,
+					slotCount: 1000, workerCount: 8, runCount: 1, agentCount: 2000,
+					settings: backend.Settings{Concurrency: capacity, Overload: overload, FinishAbandoned: true},
+					phases:   []phase{{duration: startTime}, {slowdown, duration}},
+				}, dispatch.New(1))
+				savedCount := result.countSuccesses(startTime, startTime+duration)
+				savedShare := savedCount / (savedCount + float64(result.abandonedCount))
+				rateShare := savedCount / (capacity / (10 * latency) * duration.Seconds())
+				name := fmt.Sprintf("%s, timeout %v, slowdown %v", overload, timeout, slowdown.Slowdown)
+				t.Logf("%s: %.3f of the paid calls saved, at %.3f of the possible rate", name, savedShare, rateShare)
+				assert.Greater(t, savedShare, 0.9, name)
+				assert.Greater(t, rateShare, 0.8, name)
+			}
+		}
+	}
+}
+
+func TestSmallCachesThatThreeRunsShareReachTheRateOfTheBestFixedLimit(t *testing.T) {
+	longtest.SkipIfShort(t)
+	test := generateScenario(15)
+	test.phases = test.phases[:1]
+	bestRate, _ := test.measureFixedLimit(condition{}, 1.25, 1)
+	rate := float64(len(simulateScenario(test, dispatch.New(1)).successTimes)) / test.phases[0].duration.Seconds()
+	require.Greater(knownbug.ExpectFailure(t), rate/bestRate, 0.8)
 }

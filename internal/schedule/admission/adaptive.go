@@ -152,10 +152,7 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		}
 		if end.IsStartTimeKnown && controller.fixedCount == 0 {
 			controller.batch.observeSuccess(now, &end, seconds, window.hasQueue && window.isSaturated)
-			// A probe lowers goodput, for which the window would blame its own cut.
-			if controller.batch.isProbing && window.restoredLimit > 0 {
-				window.restoredLimit, window.settlingCount = 0, float64(end.RunningCount)
-			}
+			window.followProbe(controller.batch.isProbing, seconds, end.RunningCount)
 		}
 	case end.HasTimedOut:
 		isHung := window.isHung(&end, mean.Value)

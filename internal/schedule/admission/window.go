@@ -51,6 +51,8 @@ type window struct {
 	proofRoundCount                   int
 	// baseSeconds is about the lowest latency, of a call among baseConcurrency.
 	baseSeconds, baseConcurrency float64
+	// probeSeconds is the lowest latency in the current probe of a batchLimit, or 0.
+	probeSeconds float64
 	// isMeasured is set after the first round, and isSaturated from a cut until one fails.
 	isMeasured, isSaturated, hasQueue bool
 	eventTime, successTime            time.Duration
@@ -180,6 +182,22 @@ func (window *window) raiseLimit(end *End, seconds, weight float64) {
 			weight = 1
 		}
 		window.limit += max(weight, math.Sqrt(weight)/2, 1.0/fastResponsesPerCall)
+	}
+}
+
+// followProbe suspends the rounds during a probe of a batchLimit, which lowers goodput whatever the window does.
+// The probe has no queue. So if all its calls were slow, the model itself has slowed down.
+func (window *window) followProbe(isProbing bool, seconds float64, runningCount int) {
+	if isProbing {
+		window.probeSeconds = min(cmp.Or(window.probeSeconds, seconds), seconds)
+		window.restoredLimit, window.settlingCount = 0, float64(runningCount)
+	} else if window.probeSeconds > maxGain*window.baseSeconds && 2*window.probeSeconds > seconds {
+		window.baseSeconds, window.provenSeconds = window.probeSeconds, window.probeSeconds
+		window.isSaturated, window.hasQueue, window.queueTargetSeconds = false, false, math.Inf(1)
+		window.proofRoundCount = InitialWindow
+	}
+	if !isProbing {
+		window.probeSeconds = 0
 	}
 }
 
