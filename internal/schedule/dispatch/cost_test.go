@@ -20,7 +20,7 @@ func TestUsageOfAnAbandonedResultIsCountedOnce(t *testing.T) {
 			fixture.sendReport(first, &pb.CallReport{Usage: usage})
 		},
 		"stalled call": func(fixture *fixture, run *Run, first Start) {
-			run.repeatCall(fixture.now, fixture.findCall(first.Worker, first.Call), false)
+			run.repeatCall(fixture.now, fixture.findCall(first.Worker, first.Call), "")
 			fixture.sendReport(first, &pb.CallReport{Usage: usage})
 		},
 	}

@@ -191,7 +191,7 @@ func TestARunGetsSlotsFromOneThatWasNeverAnswered(t *testing.T) {
 	service.addColdRun(200, 1000, buildModelAt("a"))
 	service.serveCalls(time.Second)
 	service.addColdRun(200, 1000, buildModelAt("b"))
-	require.Positive(knownbug.ExpectFailure(t), service.serveCalls(defaultTimeout/2))
+	require.Positive(t, service.serveCalls(defaultTimeout/2))
 }
 
 func countPausesWithFaultyWorkerAndURL(t *testing.T, refusalName string) int {
@@ -256,7 +256,7 @@ func TestManyAdjacentRejectedStepsOfASlowRunDoNotStopTheOthers(t *testing.T) {
 	model.MaxCallsPerSecond = 1
 	service.addColdRun(200, 1000, model)
 	service.injectFault(buildRejection(time.Minute), func(start Start) bool { return start.Agent/10 == 1 })
-	require.Greater(knownbug.ExpectFailure(t), service.serveCalls(5*time.Minute), 150)
+	require.Greater(t, service.serveCalls(5*time.Minute), 150)
 }
 
 func TestInvalidRepliesOfMostWorkersPauseNoRunWithFewAgents(t *testing.T) {

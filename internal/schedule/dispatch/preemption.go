@@ -24,23 +24,23 @@ func (run *Run) getStallThreshold() (threshold, longestLatency time.Duration) {
 	return max(minStallDuration, longestLatency+longestLatency/8), longestLatency
 }
 
-// listHungCalls leaves out the runs whose latency is unknown.
-func (dispatcher *Dispatcher) listHungCalls(now time.Duration, running []*Run) map[*Run][]*call {
-	thresholds, hungCalls := map[*Run]time.Duration{}, map[*Run][]*call{}
-	for _, run := range running {
-		if typicalLatency := run.routes.GetTypicalLatency(); typicalLatency > 0 && run.retries.lastSuccessTime > 0 {
-			threshold, longestLatency := run.getStallThreshold()
-			thresholds[run] = max(threshold, 2*longestLatency, maxSlowLatencyRatio*typicalLatency)
+// listHungCalls returns them from the oldest. A run without a response knows only that its timeout is meant to be at
+// least four times the mean latency.
+func (run *Run) listHungCalls(now time.Duration) (hungCalls []*call) {
+	threshold, longestLatency := run.getStallThreshold()
+	if typicalLatency := run.routes.GetTypicalLatency(); typicalLatency > 0 && run.retries.lastSuccessTime > 0 {
+		threshold = max(threshold, 2*longestLatency, maxSlowLatencyRatio*typicalLatency)
+	} else if run.retries.lastSuccessTime == 0 {
+		threshold = max(threshold, 2*longestLatency, run.timeout/3)
+	} else {
+		return nil
+	}
+	for _, call := range run.calls {
+		if now-call.startTime > threshold && call.state == callRunning && !call.isWaiting && call.kind == kindOrdinary {
+			hungCalls = append(hungCalls, call)
 		}
 	}
-	for _, worker := range dispatcher.workers {
-		for _, call := range worker.calls {
-			if age := now - call.startTime; age > minStallDuration && call.state == callRunning && !call.isWaiting &&
-				call.kind == kindOrdinary && age > cmp.Or(thresholds[call.run], age) {
-				hungCalls[call.run] = append(hungCalls[call.run], call)
-			}
-		}
-	}
+	slices.SortFunc(hungCalls, compareCallIDs)
 	return hungCalls
 }
 
@@ -50,10 +50,10 @@ func (dispatcher *Dispatcher) preemptHungCalls(now time.Duration, running []*Run
 		return
 	}
 	dispatcher.nextHangScanTime = now + hangScanInterval
-	hungCalls, missingCount := dispatcher.listHungCalls(now, running), 0
+	hungCalls, missingCount := map[*Run][]*call{}, 0
 	fairShare := dispatcher.getFairShare(len(running))
 	for _, run := range running {
-		missingCount -= run.callCounts.canceled
+		missingCount, hungCalls[run] = missingCount-run.callCounts.canceled, run.listHungCalls(now)
 		if hungCount := len(hungCalls[run]); hungCount > 0 && callsPerHungCall*hungCount >= run.callCounts.running {
 			run.hangEndTime = now + run.timeout
 		} else if run.routes.HasWorkingRoute(true) && run.limiter.GetNextStartTime() <= now && run.hasCapacity() {
@@ -66,17 +66,13 @@ func (dispatcher *Dispatcher) preemptHungCalls(now time.Duration, running []*Run
 		return
 	}
 	for _, run := range running {
-		slices.SortFunc(hungCalls[run], compareCallIDs)
 		for _, hung := range slices.Backward(hungCalls[run]) {
 			if missingCount <= 0 || now >= run.hangEndTime ||
 				run.callCounts.running-run.callCounts.canceled <= fairShare {
 				break
 			}
 			missingCount--
-			run.cancelCall(hung)
-			run.statistics.LastError = "calls that got no answer were canceled, because another run needs their slots"
-			run.recordFailure(now, hung, run.statistics.LastError)
-			run.enqueueStep(hung.Agent)
+			run.repeatCall(now, hung, "calls that got no answer were canceled, because another run needs their slots")
 		}
 	}
 }

@@ -162,3 +162,22 @@ func TestAnOvertakenStepPausesTheRunAlthoughItsAgentsReplayFails(t *testing.T) {
 		assert.Len(t, service.Pauses, 1, "agent=%d", agent)
 	}
 }
+
+func TestAStepOfAStalledCrowdTakesAnExactNumberOfAttemptsAndReplays(t *testing.T) {
+	service, attemptCount, replayCount := newServiceWithoutRuns(t, 1, 8), 0, 0
+	service.addColdRun(2, 1, buildModelAt("a"))
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if start.IsReplay {
+			replayCount++
+		} else if start.AgentStep == (world.AgentStep{Agent: 1, Step: 5}) {
+			attemptCount++
+			return refusalsByName["not JSON"](start)
+		}
+		return time.Millisecond, &pb.CallReport{}
+	}
+	service.serveCalls(time.Minute)
+	require.Len(t, service.Pauses, 1)
+	const burstCount = 1
+	assert.Equal(t, 2*minOwnFailureCount+burstCount, attemptCount, "5 without a witness, 5 own ones and a burst")
+	assert.Equal(t, minOwnFailureCount, replayCount, "one witness for each own failure")
+}

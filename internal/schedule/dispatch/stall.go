@@ -119,11 +119,14 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWork
 			continue
 		}
 		gap.AbandonedCount++
-		if !isEndpointStalled {
+		party := "worker " + worker.name
+		if route, ok := run.routes.FindRoute(endpoint); ok && isEndpointStalled {
+			party = fmt.Sprintf("model.urls[%d]", route.URLIndex)
+		} else if !isEndpointStalled {
 			endpoints := run.routes.ListEndpointsFrom(&worker.Worker)
 			run.suspendPaths(now, worker, endpoints, routing.GetSuspensionAfter(threshold))
 		}
-		run.repeatCall(now, call, isEndpointStalled)
+		run.repeatCall(now, call, party+" has stopped answering; its calls are being repeated elsewhere")
 	}
 }
 
@@ -148,14 +151,10 @@ func (run *Run) listOverdueCalls(now, minAge, threshold time.Duration) (calls []
 	return calls, len(endpoints), len(workers)
 }
 
-func (run *Run) repeatCall(now time.Duration, stalled *call, isEndpointStalled bool) {
+func (run *Run) repeatCall(now time.Duration, stalled *call, cause string) {
 	run.cancelCall(stalled)
-	party := "worker " + stalled.worker.name
-	if route, ok := run.routes.FindRoute(stalled.endpoint); ok && isEndpointStalled {
-		party = fmt.Sprintf("model.urls[%d]", route.URLIndex)
-	}
-	run.statistics.LastError = party + " has stopped answering; its calls are being repeated elsewhere"
-	run.recordFailure(now, stalled, run.statistics.LastError)
+	run.statistics.LastError = cause
+	run.recordFailure(now, stalled, cause)
 	run.enqueueStep(stalled.Agent)
 }
 

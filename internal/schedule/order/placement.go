@@ -43,7 +43,7 @@ func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentSt
 	}
 	next := queue.config.Routes.TakeOpenRoute(now, isPrefetch)
 	if next.NeedsNewStep(now) {
-		if step, ok := queue.takeProbeStep(now, next, isPrefetch); ok {
+		if step, ok := queue.takeDistantStep(now, next, isPrefetch); ok {
 			return step, routing.Placement{Route: next, Worker: next.TakeWorker(isPrefetch)}
 		}
 	}
