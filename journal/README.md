@@ -32,10 +32,12 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 
 - [provenance](provenance.md): keeping the steps of other code or another model out of a run and its forks.
 - [admission-control](admission-control.md): the controller that finds the capacity and limits of an endpoint.
+- [slowdowns-and-random-rejections](slowdowns-and-random-rejections.md): calls in a model's queue, and what kept that controller slow.
 - [latency-near-the-target](latency-near-the-target.md): a healthy backend that the window mistook for a queue.
 - [second-admission-controller](second-admission-controller.md): the generator of backends, and the previous controller.
 - [first-admission-controller](first-admission-controller.md): its predecessor, the first window, and the health of endpoints.
 - [circuit-breakers](circuit-breakers.md): outages, own failures and skipped steps.
+- [unattended-job](unattended-job.md): the main job through outages and crashes, without a command.
 - [failure-attribution](failure-attribution.md): whether a step, a path or an endpoint causes a failure.
 - [budgets](budgets.md): reserving calls so that no crash exceeds a budget, and estimating unknown costs.
 - [shared-accounts](shared-accounts.md): keeping exact counts of calls without a ledger entry for each run and worker.

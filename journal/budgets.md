@@ -180,3 +180,24 @@ A reported result whose worker was lost went into `unsaved_usage` at once. If th
 the same usage again: 14 tokens for one call of 7. The usage now waits in memory until the step is saved, and is added only if another
 reported result explains the record. Until then, or for good after a failover, the call is of unknown cost and is charged the mean.
 Adding at once and subtracting later would still count twice across a failover, and was not built.
+
+## One rule for costs that are not known
+
+Two guesses had each caused a known bug in both directions. A response without the budget's name was free if it took under 50 ms or only moved
+its agent, so a fast paid call was never charged, and a slow free one paused the run. And the ceiling fell with the history unless the name
+contained `token`, so the same jump of costs passed a budget for `credits` by a whole window.
+
+No rule can tell a free step from a service that has stopped reporting. So only a response that changes nothing is free now, and every other
+free step must report 0. That errs toward a pause with a clear reason, and away from spending.
+
+No rule without the name can have both the bound for tokens and the speed for credits, since 25,000 calls of cost 1 precede both. Latencies for the budget of
+80,000 equal calls on 800 slots:
+
+| Cost of a call | With the name and the history | **1,000 times the highest cost, or 100 times a fraction** | With `max_usage_per_call` |
+| --- | --- | --- | --- |
+| 1/1024 | 158 | 554 | Under 110 |
+| 1 or 8 | 217, 191 | 3,248 | Under 110 |
+| 4,096 | 109 | 109 | Under 110 |
+
+That is the price. A ceiling of 10,000 for every whole number would take 10,000 latencies in the second row. A history with a larger scale would take about
+2,000, by calculation, and would lower the ceiling of tokens in long runs. The ceiling of tokens is now below 10,000 only while no call has cost 10.

@@ -104,3 +104,21 @@ random rejections, and with seed 1000051 it paced a concurrency limit as a rate.
 The aim was two thirds of the code, and it was missed. The files of attribution, retries, replays, hangs and endpoint health in `dispatch` and `routing` had
 2,960 lines, and had about 2,900 with skipping and the saved replay, before about 200 for slow workers and later fixes. `refusals.go`, `ban.go`, `firstattempts.go` and `routefailures.go` are gone.
 About 1,000 lines for hung calls, slow endpoints, worker pools and isolation were not redesigned.
+
+## Replays that prove nothing
+
+A step whose replays a gateway cached or refused was retried forever. Its test had never shown that, since its second fault replaced the first.
+
+| Option | Result |
+| --- | --- |
+| Pause after three times `retry_timeout` | Rejected: an outage of two hours behind a cache looks the same, and must not pause. |
+| Whitespace in the body | Rejected on paper: gateways compare the parsed request. |
+| **A new `seed` after the first such replay** | No cache knows the body. |
+| **After five such replays, the own failures from before decide** | It covers a step that other agents had overtaken. |
+
+A step with a `Retry-After` had never asked for a replay at all.
+
+## Adjacent steps that fail
+
+Ten adjacent steps with a `Retry-After` of a minute left a run of 1 call/s 20 successes in five minutes, because each probe was the next of them.
+Probes now take agents from all over the run, which gives 255.

@@ -1,0 +1,58 @@
+# Slowdowns, random rejections and outages
+
+## The problem
+
+Admission control had four faults that a night without an operator would meet. Each was traced in virtual time by printing the controller's
+state at intervals, and none had the cause that had been guessed.
+
+| Symptom | Cause |
+| --- | --- |
+| After a server fell from 128 slots to 2, about 220 of 500 paid calls were saved. | The calls that it already had timed out in its queue, and were executed anyway. |
+| After a tenfold slowdown, a run had 74% to 87% of the possible rate for 100 s. | The latency without a queue was still the old one, and a probe for a cache canceled the test that would have corrected it. The window fell to 4 calls on 32 slots. |
+| An outage of 429s got about 1,000 calls, and in 3 of 48 cases the rate stayed at 0.7 calls/s afterwards. | Workers report in batches, so unreported failures looked like accepted calls, and the outage like random failures. The test of that hypothesis then lowered the rate to the mean over the outage, and needed over 100 successes to end. |
+| With 90% of calls rejected at random, the rate was 0 for 15 to 40 s in 7 of 8 cases. | The experiment for such failures needed seven successes, and polls gave one in 10 s. |
+
+## Calls in a queue
+
+No controller can avoid the first loss, because all slots fill within one latency of the slowdown. The options:
+
+| Option | Result |
+| --- | --- |
+| A smaller window | Rejected on paper. The calls of 10 s are 50 on the slow server, and 128 are needed on the fast one. |
+| Each worker restarts a timeout when it gets an older call's response | Rejected on paper. A worker with one slot has no other call. |
+| **The coordinator restarts it while the endpoint answers slow calls that began no later** | 488 to 498 of 500 are saved. |
+
+The first version took any newer response as proof that a call had been overtaken. One fast step between the slow ones then ended all
+restarts, and 219 of 500 were saved. Only responses that took an eighth of the timeout count now. It also restarted calls from a quarter of the
+timeout on, which on a slow server without a queue was 3% of all calls, so it now waits for half.
+
+A probe for a cache has no queue, so if all its calls are four times as slow as before, they now set the window's base. That gave 87% to 98% of the rate
+with a queue, and 97% or more with shared capacity.
+
+## Random rejections
+
+A success between two failures is rare under any limit once the throttle has converged, and usual under random failures. It now starts the
+experiment at once. What failed on the way, with the failures that load caused on 400 backends of the sweep:
+
+| Version | Result |
+| --- | --- |
+| Any three isolated successes start it, and each running call counts as accepted | 87 backends above 0.05 failures a call instead of 59. The first burst at a true limit has such successes, and each experiment cost 350 to 1,000 rejections, since most running calls were about to fail. |
+| The experiment passes if the failures for each success stay alike, whatever the goodput | A limit of 1 call with 9 agents passed it, because their backoffs bounded the failures, and failed 2.3 calls for each success indefinitely. |
+| It may start beside up to four running calls | A limit of 3 calls started it twice at each of 31 endpoints. |
+| It may start at a success, which has no `Retry-After` | 190 steps waited for 10 s each, and one backend fell from 86% to 26%. |
+| No initial drop of the level when the best one is far higher | More false hypotheses under temporary limits, so it was reverted. |
+
+Two other parts defeated a correct controller. The route's breaker opened after 1.1 s without a success and allowed one call a second, so it now
+applies the test for chance to rejections too, and yields to the experiment. And ten rejections in a row suspended a worker for up to a minute.
+
+Of 24 onsets at 90% with calls of 0.1 s, 21 now never stop, and three stop for about 8 s. The rate is then that which the steps' backoffs allow.
+
+## Ramps
+
+A server with 16 slots and calls of 60 ms got all 256 slots within 0.3 s, because one call that had hardly waited multiplied the window by 9.
+Fast calls now at most double it in each latency, and eight that have waited end the growth: the peak is 83. In exchange, each fast
+response adds more, so calls of 20 ms fill 1,000 slots within 2 s. By calculation they took 7 s.
+
+**Wrong guess:** that a smaller window would bring small shared caches to the rate of the best fixed limit. With a limit of 3 from the first
+call, one such backend has 87% hits. With the same limit from its sixth round it has 70%, because the order keeps the shallow blocks of the start.
+

@@ -1,0 +1,32 @@
+# The main job with nobody watching
+
+## The problem
+
+The breakers, skipped steps and reloaded credentials had each been tested alone, mostly in virtual time. Nothing showed that the main job
+gets through all of them without a command, or what they cost together.
+
+## The method
+
+`test/unattended` runs `examples/full.yaml` on real processes. Ten faults are spread over the run by its progress, and the six that stop or slow the model
+last for a fifth of the lower bound together. One step in 100,000 always gets a 400, a 500 or a body that is no JSON.
+
+- The fault harness was not used, because it has a proxy between each two processes and no token, which model credentials require.
+- A second URL would not test a model that moves. A DNS server needs privileges, so the binary is linked with another path of the hosts file.
+- The lockstep verifier accepts any skipped step, so a second check requires exactly the failing ones. `max_skipped_steps` is far higher
+  than their number, so that it hides no wrong skip.
+- The lower bound is that of the town without skips, whose agents take slightly other paths. Killed processes and the move get no allowance.
+
+## Results
+
+Both ran once on 32 cores, beside other work with a load average of 100 to 200.
+
+| | 2,000 agents, 150 steps, time scale 0.05 | 20,000 agents, 300 steps, time scale 0.1 |
+| --- | --- | --- |
+| Lower bound, and the model's faults | 149.4 s and 29.9 s | 597.6 s and 119.5 s |
+| Wall time | 190.5 s, 6.3% above | 741.4 s, 3.4% above |
+| Skipped steps, all failing ones | 26 | 55 |
+| Repeated calls | 42 | 179 |
+| Calls in an outage, as a share of the usual ones | 7.1% for 429, at most 0.3% for the others | At most 0.18% |
+| Until 90% of the rate was back | 1.5 s | 2.0 s |
+
+The small run preceded [the fix for late reports](slowdowns-and-random-rejections.md), and found that fault.
