@@ -19,7 +19,9 @@ const (
 	// A call takes 0.5 to 1.5 times meanCallTicks, and its record is saved saveTicks later.
 	meanCallTicks, saveTicks = 1000, 3
 	slotsPerWorker           = 13
-	warmupTicks, windowTicks = 15_000, 10_000
+	// A feed of one of many runs collects steps for feedTicks, as that of one of three shards does.
+	feedTicks, minPacedRunCount = 70, 64
+	warmupTicks, windowTicks    = 15_000, 10_000
 )
 
 // BenchmarkManyRuns times the Core alone while every slot is busy with calls of about a second. Use -benchtime 1x.
@@ -38,6 +40,7 @@ func BenchmarkManyRuns(b *testing.B) {
 				cluster.runTicks(windowTicks)
 				callCount := float64(cluster.callCount)
 				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(float64(cluster.reportTicks), "report-ms")
 				b.ReportMetric(cluster.coreDuration.Seconds()*1e6/callCount, "µs/step")
 				b.ReportMetric(callCount/(windowTicks*tickDuration).Seconds(), "calls/s")
 				b.ReportMetric(float64(cluster.commandBytes)/callCount, "catalog-B/step")
@@ -53,16 +56,27 @@ type modelCluster struct {
 	random *rand.Rand
 	tick   int
 	// wheel has what is due at each tick.
-	wheel [2 * meanCallTicks]dueEvents
-	runs  []*modelRun
+	wheel       [2 * meanCallTicks]dueEvents
+	runs        []*modelRun
+	workers     []modelWorker
+	reportTicks int
 
 	coreDuration            time.Duration
 	callCount, commandBytes int
 }
 
 type dueEvents struct {
-	events         []Event
-	reports, saves []modelCall
+	events           []Event
+	responses, saves []modelCall
+	// These send what they have collected.
+	workers []SessionID
+	feeds   []*modelRun
+}
+
+type modelWorker struct {
+	runningCount int
+	waiting      []modelCall
+	reports      []*pb.CallReport
 }
 
 type modelCall struct {
@@ -73,11 +87,12 @@ type modelCall struct {
 }
 
 type modelRun struct {
-	uid                   world.RunUID
-	agentCount, callCount int
-	feed                  OperationID
-	generation            uint64
-	savedStepCount        int64
+	uid            world.RunUID
+	agentCount     int
+	feed           OperationID
+	generation     uint64
+	savedStepCount int64
+	unsent         []SavedStep
 }
 
 func newModelCluster(tb testing.TB, workerCount int) *modelCluster {
@@ -86,6 +101,7 @@ func newModelCluster(tb testing.TB, workerCount int) *modelCluster {
 		Execution:         scoreboard.Execution{WorkLimit: scoreboard.DefaultWorkLimit},
 		GetNeighborBuffer: func() []world.Neighbor { return make([]world.Neighbor, 0, 2) },
 	})}
+	cluster.workers = make([]modelWorker, workerCount)
 	for worker := range uint64(workerCount) {
 		announcement := &pb.Announcement{WorkerId: worker + 1, SlotCount: slotsPerWorker}
 		cluster.postEvent(SessionOpened{SessionID(worker), &pb.WorkerMessage{Announcement: announcement}})
@@ -133,30 +149,54 @@ func (cluster *modelCluster) runTicks(count int) {
 	}
 }
 
-// takeEvents sends each report and each saved step in a message of its own, which is the worst case.
 func (cluster *modelCluster) takeEvents() []Event {
-	due := *cluster.getDue(0)
-	*cluster.getDue(0) = dueEvents{}
-	cluster.getDue(saveTicks).saves = due.reports
-	for _, call := range due.reports {
-		message := &pb.WorkerMessage{Reports: []*pb.CallReport{{CallId: call.id}}}
-		due.events = append(due.events, MessageReceived{call.session, message})
+	due := cluster.getDue(0)
+	cluster.getDue(saveTicks).saves = due.responses
+	for _, call := range due.responses {
+		worker := &cluster.workers[call.session]
+		if worker.reports = append(worker.reports, &pb.CallReport{CallId: call.id}); len(worker.reports) == 1 {
+			sending := cluster.getDue(cluster.reportTicks)
+			sending.workers = append(sending.workers, call.session)
+		}
+		worker.runningCount--
+		cluster.startCalls(worker)
 	}
 	for _, call := range due.saves {
-		call.run.savedStepCount++
-		progress := &pb.Progress{Generation: call.run.generation, SavedSteps: call.run.savedStepCount}
-		due.events = append(due.events, StepsReceived{call.run.feed, []SavedStep{buildModelStep(call.step)}, progress})
+		if call.run.unsent = append(call.run.unsent, buildModelStep(call.step)); len(call.run.unsent) == 1 {
+			sending := cluster.getDue(feedTicks * min(1, len(cluster.runs)/minPacedRunCount))
+			sending.feeds = append(sending.feeds, call.run)
+		}
 	}
-	return due.events
+	events := due.events
+	for _, id := range due.workers {
+		events = append(events, MessageReceived{id, &pb.WorkerMessage{Reports: cluster.workers[id].reports}})
+		cluster.workers[id].reports = nil
+	}
+	for _, run := range due.feeds {
+		run.savedStepCount += int64(len(run.unsent))
+		progress := &pb.Progress{Generation: run.generation, SavedSteps: run.savedStepCount}
+		events, run.unsent = append(events, StepsReceived{run.feed, run.unsent, progress}), nil
+	}
+	*due = dueEvents{}
+	return events
+}
+
+func (cluster *modelCluster) startCalls(worker *modelWorker) {
+	for ; worker.runningCount < slotsPerWorker && len(worker.waiting) > 0; worker.waiting = worker.waiting[1:] {
+		due := cluster.getDue(meanCallTicks/2 + cluster.random.IntN(meanCallTicks))
+		due.responses = append(due.responses, worker.waiting[0])
+		worker.runningCount++
+		cluster.callCount++
+	}
 }
 
 func (cluster *modelCluster) executeOutput(output *Output) {
+	cluster.reportTicks = int(output.ReportInterval / tickDuration)
 	for index := range output.Tasks {
 		task := &output.Tasks[index]
-		run, due := cluster.runs[task.Run-1], cluster.getDue(meanCallTicks/2+cluster.random.IntN(meanCallTicks))
-		due.reports = append(due.reports, modelCall{run, task.AgentStep, task.Session, uint64(task.Call)})
-		run.callCount++
-		cluster.callCount++
+		worker, run := &cluster.workers[task.Session], cluster.runs[task.Run-1]
+		worker.waiting = append(worker.waiting, modelCall{run, task.AgentStep, task.Session, uint64(task.Call)})
+		cluster.startCalls(worker)
 	}
 	for _, command := range output.Commands {
 		cluster.commandBytes += proto.Size(command)
