@@ -297,7 +297,8 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
 		run.ready.ObserveReport(call.AgentStep, call.measurement, report, now-call.startTime, call.isStartTimeKnown)
-		call.worker.NeedsDeepPrefetch = run.needsDeepPrefetch()
+		call.worker.NeedsDeepPrefetch = run.needsDeepPrefetch() ||
+			run.isDistant(call.worker.roundTripTime, minDeepIdleShare)
 		call.worker.TakesBatches = dispatcher.statistics.ReportInterval > 0
 	}
 	switch isAttached := call.state.isAttached(); {

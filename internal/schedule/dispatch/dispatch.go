@@ -123,6 +123,8 @@ type Dispatcher struct {
 	// shares and saveDelay cover all runs as of the latest full pass.
 	shares    slotShares
 	saveDelay time.Duration
+	// roundTripTimeSum has that of its worker for each of Statistics.SlotCount.
+	roundTripTimeSum time.Duration
 	// speculativeCount is the sum of callCounts.speculative. addedCount counts the calls of AddRun.
 	speculativeCount, unpausedCount, addedCount int
 

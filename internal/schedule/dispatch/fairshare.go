@@ -30,10 +30,11 @@ func (dispatcher *Dispatcher) getFairShare(runningCount int) int {
 	return (slotCount + largeCount - 1) / largeCount
 }
 
-// slotShares is what limitSlots needs of all running runs.
+// slotShares is what a full pass finds out about all running runs.
 type slotShares struct {
 	// neededCount is the number of slots that the answered runs can use.
 	runCount, neededCount, fairShare int
+	allowsPrefetch                   bool
 	demandedCount                    int
 }
 
@@ -56,6 +57,7 @@ func (dispatcher *Dispatcher) computeShares(now time.Duration) (shares slotShare
 func (dispatcher *Dispatcher) limitSlots(now time.Duration) {
 	if dispatcher.isFullPass {
 		dispatcher.shares = dispatcher.computeShares(now)
+		dispatcher.shares.allowsPrefetch = dispatcher.allowsSharedPrefetch()
 		dispatcher.statistics.DemandedSlotCount = dispatcher.shares.demandedCount
 	}
 	slotCount, shares := dispatcher.statistics.SlotCount, dispatcher.shares

@@ -23,6 +23,10 @@ const (
 	maxShortLatency           = 50 * time.Millisecond
 	minLargeSlotCount         = 64
 	minShortReadyStepsPerSlot = 2
+	// Several runs prefetch only if the mean round trip would idle the slots for minDistantIdleShare of the time.
+	// From minDeepIdleShare, a worker's prefetch is deep. A busy machine can explain minDistantRoundTripTime.
+	minDistantIdleShare, minDeepIdleShare = 0.02, 0.04
+	minDistantRoundTripTime               = 20 * time.Millisecond
 )
 
 func (run *Run) needsDeepPrefetch() bool {
@@ -31,9 +35,24 @@ func (run *Run) needsDeepPrefetch() bool {
 		0 < latency && latency < float64(maxShortLatency) && !run.ready.ReliesOnCache()
 }
 
+// isDistant reports whether a round trip of this length idles a slot for over idleShare of its time.
+func (run *Run) isDistant(roundTripTime time.Duration, idleShare float64) bool {
+	latency := run.speculation.meanLatency.Value
+	return roundTripTime >= minDistantRoundTripTime && 0 < latency && idleShare*latency < float64(roundTripTime)
+}
+
+// allowsSharedPrefetch is part of a full pass. No slot becomes free for a run that takes no waiting task, so all must.
+func (dispatcher *Dispatcher) allowsSharedPrefetch() bool {
+	meanRoundTripTime := dispatcher.roundTripTimeSum / time.Duration(max(1, dispatcher.statistics.SlotCount))
+	isDistant := func(run *Run) bool { return run.isRunning() && run.isDistant(meanRoundTripTime, minDistantIdleShare) }
+	needsFreeSlots := func(run *Run) bool { return run.isRunning() && !run.canPrefetch() }
+	return meanRoundTripTime >= minDistantRoundTripTime && slices.ContainsFunc(dispatcher.activeRuns, isDistant) &&
+		!slices.ContainsFunc(dispatcher.activeRuns, needsFreeSlots)
+}
+
 // allowsPrefetch is false if another run depends on when calls start.
 func (dispatcher *Dispatcher) allowsPrefetch() bool {
-	return dispatcher.statistics.ReportInterval > 0 || dispatcher.unpausedCount == 1
+	return dispatcher.statistics.ReportInterval > 0 || dispatcher.unpausedCount == 1 || dispatcher.shares.allowsPrefetch
 }
 
 // canPrefetch is false if a limit depends on when calls start. Budgets
@@ -51,7 +70,7 @@ func (run *Run) canPrefetch() bool {
 	if run.needsDeepPrefetch() {
 		minReadyCount = minShortReadyStepsPerSlot * cluster.SlotCount
 	}
-	return run.ready.Len() >= minReadyCount && run.allowsUntimedStarts()
+	return run.ready.Len()*max(1, run.dispatcher.shares.runCount) >= minReadyCount && run.allowsUntimedStarts()
 }
 
 func (run *Run) allowsUntimedStarts() bool {

@@ -1,10 +1,14 @@
 package dispatch
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"outstep/internal/pb"
 )
 
 func TestPrefetch_IsDeeperOnlyForShortCallsOnLargeWorkers(t *testing.T) {
@@ -19,4 +23,43 @@ func TestPrefetch_IsDeeperOnlyForShortCallsOnLargeWorkers(t *testing.T) {
 		unreportedCount := len(starts) - test.slotCount + len(fixture.takeStarts(0))
 		require.Equal(t, test.slotCount+test.expectedWaitingCount, unreportedCount, "%+v", test)
 	}
+}
+
+// measureDistantWorker returns the share of its time for which a slot has a call of about a second.
+func measureDistantWorker(t *testing.T, roundTripTime time.Duration, agentCounts ...int32) float64 {
+	const slotCount, warmup, window = 64, 10 * time.Second, 20 * time.Second
+	fixture, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	fixture.AddWorker(0,
+		&pb.Announcement{WorkerId: 1, SlotCount: slotCount, RoundTripTime: durationpb.New(roundTripTime)})
+	for _, agentCount := range agentCounts {
+		fixture.addIsolatedAgents(agentCount, &pb.Model{CallsPerEndpoint: 1000})
+	}
+	var (
+		events                         timerHeap
+		waiting                        []Start
+		runningCount, busyCount, ticks int
+	)
+	for startTime := fixture.now; fixture.now < startTime+warmup+window; events.fireExpired(fixture.now) {
+		for _, start := range fixture.takeStarts(time.Millisecond) {
+			events.schedule(fixture.now+roundTripTime/2, func() { waiting = append(waiting, start) })
+		}
+		for ; runningCount < slotCount && len(waiting) > 0; runningCount, waiting = runningCount+1, waiting[1:] {
+			start, endTime := waiting[0], fixture.now+time.Duration(random.ExpFloat64()*float64(time.Second))
+			events.schedule(endTime, func() { runningCount-- })
+			events.schedule(endTime+roundTripTime/2, func() { fixture.saveSteps(start) })
+		}
+		if fixture.now > startTime+warmup {
+			busyCount, ticks = busyCount+runningCount, ticks+1
+		}
+	}
+	return float64(busyCount) / float64(ticks*slotCount)
+}
+
+func TestDistantWorkerStaysBusyWithSeveralRunsUnlessOneHasAShortQueue(t *testing.T) {
+	const roundTripTime = 150 * time.Millisecond
+	one, several := measureDistantWorker(t, roundTripTime, 1000), measureDistantWorker(t, roundTripTime, 400, 400, 400)
+	withSmallRun := measureDistantWorker(t, roundTripTime, 400, 400, 4)
+	t.Logf("busy slots: %.3f with one run, %.3f with three, %.3f with a small one", one, several, withSmallRun)
+	require.Greater(t, min(one, several), 0.97)
+	require.Less(t, withSmallRun, 0.9)
 }

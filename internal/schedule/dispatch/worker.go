@@ -105,7 +105,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	}
 	dispatcher.workers[id] = added
 	dispatcher.statistics.WorkerCount++
-	dispatcher.addSlots(slotCount)
+	dispatcher.addSlots(added, slotCount)
 	dispatcher.adoptCachedValues(added)
 	for _, run := range dispatcher.runs {
 		run.inheritLimits(now, announcement.GetCallCounts())
@@ -119,7 +119,8 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	return true
 }
 
-func (dispatcher *Dispatcher) addSlots(count int) {
+func (dispatcher *Dispatcher) addSlots(owner *worker, count int) {
+	dispatcher.roundTripTimeSum += time.Duration(count) * owner.roundTripTime
 	dispatcher.statistics.SlotCount += count
 	dispatcher.nextFullPassTime = 0 // The shares and reservations depend on it.
 }
@@ -130,7 +131,7 @@ func (dispatcher *Dispatcher) DrainWorker(id WorkerID) {
 	if drained == nil || drained.state != sessionActive {
 		return
 	}
-	dispatcher.addSlots(-drained.SlotCount)
+	dispatcher.addSlots(drained, -drained.SlotCount)
 	drained.state, drained.SlotCount = sessionDraining, 0
 	for _, call := range drained.listCalls() {
 		if call.isSpeculating() {
