@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// maxBacklogBytes bounds the summaries that wait for one consumer of FollowRun.
-	maxBacklogBytes   = 32 << 20
-	heartbeatInterval = 500 * time.Millisecond
+	// The summaries that wait for one consumer of FollowRun may have maxBacklogBytes, and backlogBytesPerAgent for
+	// each of the shard's agents. The consumer first reads their stored steps, and the run continues meanwhile.
+	backlogBytesPerAgent = 256
+	maxBacklogBytes      = 32 << 20
+	heartbeatInterval    = 500 * time.Millisecond
 )
 
 // ErrBacklogExceeded ends a FollowRun whose consumer is too slow.
@@ -23,6 +25,7 @@ var ErrBacklogExceeded = errors.New("consumer is too far behind the applied reco
 // subscription buffers the summaries of newly applied records. Store.mutex guards it.
 type subscription struct {
 	backlog    []byte
+	maxBytes   int
 	overflowed bool
 	changed    contexts.Signal
 	// fenceChanged is the run's channel as of the last response. Only the consumer uses it.
@@ -34,7 +37,7 @@ func (subscription *subscription) enqueueSummaries(summaries []byte) {
 	switch {
 	case len(summaries) == 0 || subscription.overflowed:
 		return
-	case len(subscription.backlog) > 0 && len(subscription.backlog)+len(summaries) > maxBacklogBytes:
+	case len(subscription.backlog) > 0 && len(subscription.backlog)+len(summaries) > subscription.maxBytes:
 		subscription.backlog, subscription.overflowed = nil, true
 	default:
 		subscription.backlog = append(subscription.backlog, summaries...)
@@ -76,6 +79,7 @@ func (store *Store) FollowRun(
 		subscription := &subscription{changed: contexts.NewSignal()}
 		scan := store.newScan(run, ScanRequest{FirstStep: firstStep, LastStep: run.lastStep, AsStored: true})
 		scan.isSummary, scan.knownClocks = true, knownClocks
+		subscription.maxBytes = maxBacklogBytes + backlogBytesPerAgent*int(scan.agentCount)
 		if count := int64(len(knownClocks)); count > 0 && count != scan.agentCount && !run.hasBirths {
 			return newArgumentError("known_clocks has %d bytes, but the shard has %d agents", count, scan.agentCount)
 		}
