@@ -130,7 +130,10 @@ func (cluster *modelCluster) submitRun(agentCount int, edit func(*pb.Run)) *mode
 }
 
 func buildModelStep(step world.AgentStep) SavedStep {
-	return SavedStep{AgentStep: step, Position: world.Position{X: 4 * int32(step.Agent)}}
+	return SavedStep{
+		AgentStep: step, Position: world.Position{X: 4 * int32(step.Agent)},
+		Private: world.Value{Step: step.Step, Bytes: replayValue},
+	}
 }
 
 func (cluster *modelCluster) runTicks(count int) {

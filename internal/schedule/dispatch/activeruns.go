@@ -117,7 +117,10 @@ func (run *Run) getDeadline() time.Duration {
 			deadline = min(deadline, candidate)
 		}
 	}
-	addDeadline(0, run.hasScoreboardWork())
+	if run.hasScoreboardWork() {
+		addDeadline(dispatcher.nextFullPassTime, true)
+		addDeadline(0, !run.defersScoreboardWork())
+	}
 	addDeadline(run.retries.probeTimers.getEarliest())
 	addDeadline(run.retries.backoffTimers.getEarliest())
 	addDeadline(run.retries.retryAfterTimers.getEarliest())

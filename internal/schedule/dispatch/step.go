@@ -50,11 +50,19 @@ func (run *Run) isReleased(step world.AgentStep) bool {
 	return run.agents[step.Agent].IsReleased && step.Step == run.getNextStep(step.Agent)
 }
 
-// drainScoreboard fills readyBuffer. It uses nothing of the dispatcher or of another run.
+// defersScoreboardWork reports whether the run's queue lasts until the next full pass. That pass then checks more steps
+// for each load of the scoreboard into the CPU caches, and is long enough to use several cores.
+func (run *Run) defersScoreboardWork() bool {
+	dispatcher := run.dispatcher
+	return dispatcher.statistics.ReportInterval >= fullPassInterval && dispatcher.shares.runCount >= minManyRunCount &&
+		run.ready.Len() > run.callCounts.running/2
+}
+
+// drainScoreboard fills readyBuffer. It changes nothing of the dispatcher or of another run.
 func (run *Run) drainScoreboard() {
 	defer run.uid.TagPanic()
 	run.readyBuffer = run.readyBuffer[:0]
-	if run.board != nil {
+	if run.board != nil && (run.dispatcher.isFullPass || !run.defersScoreboardWork()) {
 		run.readyBuffer = run.board.DrainReady(run.readyBuffer)
 	}
 }

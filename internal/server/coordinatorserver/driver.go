@@ -140,11 +140,15 @@ func (driver *driver) runLoop() (err error) {
 		driver.workerCount.Store(int64(driver.core.CountListedWorkers()))
 		driver.executeOutput(&output)
 		driver.publishMetrics(driver.core.GetStatistics())
-		if deadline, ok := driver.core.GetDeadline(); ok {
+		deadline, ok := driver.core.GetDeadline()
+		if ok {
 			timer.Reset(deadline - time.Since(startTime))
 		}
 		decisionDuration = time.Since(decisionStartTime)
 		loopBusySeconds.Add((time.Since(startTime) - driver.now).Seconds())
+		if !ok || deadline > 0 {
+			time.Sleep(driver.now + output.ReportInterval/decisionsPerReportInterval - time.Since(startTime))
+		}
 	}
 }
 

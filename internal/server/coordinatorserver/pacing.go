@@ -25,6 +25,9 @@ const (
 // this many batches in a report interval. journal/collected-reports.md has the measurements.
 const feedBatchesPerReportInterval, relayBatchesPerReportInterval = 2, 20
 
+// The loop then also collects its events, and makes this many decisions in a report interval.
+const decisionsPerReportInterval = 40
+
 // messagePacer selects the least interval between two messages in one direction of a session.
 type messagePacer struct {
 	periodStartTime time.Duration
