@@ -26,7 +26,7 @@ const (
 	// Several runs prefetch only if the mean round trip would idle the slots for minDistantIdleShare of the time.
 	// From minDeepIdleShare, a worker's prefetch is deep. A busy machine can explain minDistantRoundTripTime.
 	minDistantIdleShare, minDeepIdleShare = 0.02, 0.04
-	minDistantRoundTripTime               = 20 * time.Millisecond
+	minDistantRoundTripTime               = 50 * time.Millisecond
 )
 
 func (run *Run) needsDeepPrefetch() bool {
