@@ -23,6 +23,7 @@ type Catalog struct {
 	entries map[world.RunUID]*pb.Run
 	// visibleUIDs has the name of every visible entry.
 	visibleUIDs map[string]world.RunUID
+	changeCount int
 }
 
 // New returns a catalog that holds entries.
@@ -44,8 +45,17 @@ func (catalog *Catalog) Put(entry *pb.Run) {
 	}
 }
 
+// PutLedger replaces an entry with one that differs only in its ledger.
+func (catalog *Catalog) PutLedger(entry *pb.Run) {
+	catalog.entries[world.RunUID(entry.GetUid())] = entry
+}
+
+// CountChanges returns a number that each Put and Remove increases.
+func (catalog *Catalog) CountChanges() int { return catalog.changeCount }
+
 // Remove deletes an entry, if it exists.
 func (catalog *Catalog) Remove(uid world.RunUID) {
+	catalog.changeCount++
 	if entry := catalog.entries[uid]; entry.IsVisible() {
 		delete(catalog.visibleUIDs, entry.GetName())
 	}

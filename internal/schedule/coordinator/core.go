@@ -62,8 +62,6 @@ type Core struct {
 
 	catalog    *catalog.Catalog
 	dispatcher *dispatch.Dispatcher
-	// entryChangeCount counts the changes of the catalog, except those of only a ledger.
-	entryChangeCount int
 	// groups has those of the roster. They are replaced, never modified.
 	groups map[string]*pb.Group
 	// runs has every running or paused run.

@@ -86,7 +86,7 @@ func (core *Core) saveLedgers(requested []world.RunUID) {
 	for _, uid := range core.dueLedgers {
 		if run := core.runs[uid]; run != nil {
 			ledger := core.prepareLedger(run)
-			core.catalog.Put(replaceLedger(core.catalog.Get(uid), ledger))
+			core.catalog.PutLedger(replaceLedger(core.catalog.Get(uid), ledger))
 			put := &pb.PutLedger{RunUid: uint64(uid), Ledger: ledger}
 			core.proposeCommand(&pb.Command{Kind: &pb.Command_PutLedger{PutLedger: put}})
 			core.afterCommands(func() { run.schedule.HandleLedgerSaved(ledger) })

@@ -28,7 +28,6 @@ func (core *Core) putEntry(entry *pb.Run) {
 	}
 	core.addEndedUsage(core.catalog.Get(world.RunUID(entry.GetUid())), -1)
 	core.addEndedUsage(entry, 1)
-	core.entryChangeCount++
 	core.catalog.Put(entry)
 	core.proposeCommand(&pb.Command{Kind: &pb.Command_PutRun{PutRun: entry}})
 	if run != nil {

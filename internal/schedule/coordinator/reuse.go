@@ -77,8 +77,8 @@ type Answer struct {
 
 // reuseState belongs to a run's final load, since only a loaded run has ready steps.
 type reuseState struct {
-	// entryChangeCount is that of the Core when origin was read.
-	entryChangeCount int
+	// changeCount is that of the catalog when origin was read.
+	changeCount int
 	// The reusable steps were derived from these two entries. origin is nil if it does not exist.
 	description, origin *pb.Run
 	ranges              []provenance.StepRange
@@ -105,11 +105,11 @@ func (core *Core) bindOrigin(entry *pb.Run) {
 // updateReusableSteps precedes each decision of the dispatcher.
 func (core *Core) updateReusableSteps() {
 	for _, run := range core.reusingRuns {
-		if run.reuse.entryChangeCount == core.entryChangeCount && run.description == run.reuse.description {
+		if run.reuse.changeCount == core.catalog.CountChanges() && run.description == run.reuse.description {
 			continue
 		}
 		state, spec := run.reuse, run.description.GetSpec()
-		state.entryChangeCount = core.entryChangeCount
+		state.changeCount = core.catalog.CountChanges()
 		origin := core.catalog.FindVisible(spec.GetReusedRun())
 		if origin.GetSubmissionUID() != core.catalog.Get(run.uid).GetReusedUid() {
 			origin = nil
