@@ -185,9 +185,12 @@ class Cluster:
         """Return a handle, without checking that the run exists."""
         return Run(self._connection, run_id)
 
-    def list_runs(self, *, labels: Mapping[str, object] | None = None) -> list[Run]:
-        """Return the runs that have all `labels`, in id order."""
+    def list_runs(
+        self, *, labels: Mapping[str, object] | None = None, group: str | None = None
+    ) -> list[Run]:
+        """Return the runs that have all `labels` and are in `group`, in id order."""
         flags = [f"--label={key}={value}" for key, value in (labels or {}).items()]
+        flags += [] if group is None else [f"--group={group}"]
         return [self.get_run(status["id"]) for status in self._list_statuses(*flags)]
 
     def wait(self, runs: Runs, *, timeout: float | None = None) -> None:

@@ -20,6 +20,8 @@ class Status(TypedDict):
     state: Literal["running", "paused", "completed", "canceled"]
     reason: str
     last_error: str
+    group: str
+    priority: int
     labels: dict[str, str]
     agent_count: int
     first_step: int

@@ -95,7 +95,11 @@ def test_an_input_reaches_its_agent_once(cluster):
         assert gate.wait(60)
         return {"output": [item["body"] for item in request.get("inputs", [])]}
 
-    run = cluster.submit(TOWN | {"max_skew": 1}, agents=AGENTS, step=step, run_id="played")
+    run = cluster.submit(
+        TOWN | {"max_skew": 1, "group": "game"}, agents=AGENTS, step=step, run_id="played"
+    )
+    assert [listed.id for listed in cluster.list_runs(group="game")] == ["played"]
+    assert cluster.list_runs(group="other") == []
     for _ in range(2):
         assert run.send_input("ada", -(2**70), step=2, request_id=5) == 2
     assert run.send_input(None, {"say": "--é"}, step=3) == 3

@@ -4,9 +4,10 @@ import { fetchJSON, isSupervised, resetClusterID } from "./api.js";
 import { renderCluster, renderUnknownCluster } from "./cluster.js";
 import { moveTokenFromURL, parseTokenFragment, storeToken } from "./credentials.js";
 import { getElement, updateChildren } from "./dom.js";
+import { renderGroup, renderRunList } from "./groups.js";
 import { Inspector } from "./inspector.js";
 import { WorldMap } from "./map.js";
-import { getCondition, isActive, renderRun, renderRunList } from "./panels.js";
+import { getCondition, isActive, renderRun } from "./panels.js";
 import { Poller } from "./poller.js";
 import { clearSearch, connectSearch } from "./search.js";
 import { followServers, openServer, renderAlternatives } from "./servers.js";
@@ -30,6 +31,7 @@ const timeline = new Timeline((run, frame) => {
 const status = new Poller(1000, loadStatus, renderStatus);
 const health = new Poller(2000, loadHealth, renderHealth);
 const runList = new Poller(10_000, () => fetchJSON("runs"), renderRuns);
+const groupList = new Poller(3000, () => fetchJSON("groups"), renderRuns);
 
 // Whether the latest conclusive status response was not_found.
 let isRunAbsent = false;
@@ -132,6 +134,7 @@ function renderHealth() {
 
 function renderRuns() {
   renderRunList(runList.value?.runs ?? [], view.runID);
+  renderGroup(status.value, groupList.getFailure() ? [] : groupList.value?.groups ?? []);
 }
 
 function selectAgent(agentID) {
@@ -178,3 +181,4 @@ moveTokenFromURL();
 status.startPolling(() => true);
 health.startPolling(() => !document.hidden);
 runList.startPolling(() => !document.hidden);
+groupList.startPolling(() => !document.hidden);

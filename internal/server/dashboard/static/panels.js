@@ -46,15 +46,6 @@ export function getCondition(run, isCurrent) {
   return isStalled(run) ? "stalled" : "running";
 }
 
-/** The list includes selectedID even if no such run exists, so the header never names another run. */
-export function renderRunList(runs, selectedID) {
-  const ids = new Set([...runs.map(({ id }) => id), selectedID].filter(Boolean));
-  updateChildren("runs", ...[...ids].map((id) => createElement("option", { key: id }, id)));
-  if (getElement("runs").value !== selectedID) {
-    getElement("runs").value = selectedID;
-  }
-}
-
 /** Unless isCurrent, run is an old status, of which only the saved facts are shown. */
 export function renderRun(run, condition, isCurrent, throughput) {
   const activity = isCurrent && isActive(run) ? run.activity : null;
