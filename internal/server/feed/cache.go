@@ -159,7 +159,8 @@ func (cache *pageCache) readRecord(
 	}
 	page := &Page{Step: record.Step, BeginsStep: true, EndsStep: true, endsAgent: record.IsRemoved}
 	page.addRecord(encoder, record)
-	page.recordDigest = xxhash.Sum64(world.AppendRecord(nil, record)) | 1
+	// Only the JSON of a record is promised to be equal on every replica, and after a restore.
+	page.recordDigest = xxhash.Sum64(world.AppendRecordJSON(nil, key.agent.ID, record, encoder.ids)) | 1
 	return []*Page{page}, nil
 }
 
