@@ -242,6 +242,33 @@ func TestMembership_QuorumRecoveryWaitsForAVoterThatOnlyTheLostDiskKnew(t *testi
 	t.Run("old copy that completes a majority", func(t *testing.T) { loseDiskThatKnewAVoter(t, true) })
 }
 
+// Two old copies and a lagging replica leave no log missing, so only the silence of node 4 makes them wait.
+func TestMembership_OldCopiesWaitForAVoterThatTheyNeverKnew(t *testing.T) {
+	t.Parallel()
+	runMembershipScenario(t, 4, 1, func(s *Simulation) {
+		leader, holder := s.findLeader(0).server, s.getServer(4)
+		others := s.listOtherServers(leader, holder)
+		lagging, drained := others[0], others[1]
+		source := s.takeSnapshot()
+		for _, other := range s.listOtherServers(lagging) {
+			s.isCut[other.id][lagging.id] = true
+		}
+		s.decommissionServer(drained)
+		require.True(t, s.runUntil(5*time.Second, func() bool { return drained.getReplica(0) == nil }))
+		for _, server := range []*server{holder, leader, drained} {
+			s.crashServer(server, true)
+		}
+		for _, server := range []*server{leader, drained} {
+			s.installDisk(server, source.disks[server.id])
+			s.markAsCopy(server)
+			s.startServer(server)
+		}
+		s.networkFaults = networkFaults{}
+		s.runFor(5 * time.Second)
+		require.Nil(t, s.findLeader(0))
+	})
+}
+
 func loseDiskThatKnewAVoter(t *testing.T, restoresCopy bool) {
 	counts := runMembershipScenario(t, 5, 1, func(s *Simulation) {
 		leader, holder := s.findLeader(0).server, s.getServer(4)

@@ -67,10 +67,11 @@ func checkFaultsAtFirstFollower(t *testing.T, seed uint64) {
 }
 
 // In a random seed, another lost step almost always gets the run refused first.
+// Even here that happens in about one of six seeds.
 func TestRollbackOfOnlyAnArrivalIsRefused(t *testing.T) {
 	t.Parallel()
 	const reader, traveler, lookahead, arrivalStep = 0, 1, 8, 21
-	for seed, isInjected := uint64(firstRemoteSeed), false; !isInjected; {
+	for seed, injectionCount := uint64(firstRemoteSeed), 0; injectionCount < 5; {
 		seed = findSeedFrom(seed+1, func(s *Simulation) bool {
 			return s.shardCount == 2 && s.responses != nil && s.cachedAgents == nil && !s.hasRegions &&
 				!s.hasMembershipChanges
@@ -82,12 +83,12 @@ func TestRollbackOfOnlyAnArrivalIsRefused(t *testing.T) {
 			town := s.towns[0]
 			rules, destination := town.spec.GetRules(), town.initialRecords[reader].Position
 			origin := town.initialRecords[traveler].Position
-			isInjected = rules.MaxSpeed == 0 && rules.MaxSkew >= lookahead &&
-				!rules.Metric.IsWithin(origin, destination, rules.Radius)
-			if !isInjected {
+			if rules.MaxSpeed != 0 || rules.MaxSkew < lookahead ||
+				rules.Metric.IsWithin(origin, destination, rules.Radius) {
 				s.maxLatency = 2 * s.minLatency
 				return
 			}
+			injectionCount++
 			path := append(slices.Repeat([]world.Position{origin}, arrivalStep-2), destination)
 			s.scriptedPaths = map[world.AgentStep][]world.Position{{Agent: traveler, Step: 1}: path}
 			s.minLatency, s.maxLatency = time.Second, 2*time.Second // Idle steps are then saved in short spans.
