@@ -27,7 +27,7 @@ func importKeyVariants(ledger *pb.Ledger) map[world.AgentStep]uint64 {
 
 func (run *Run) exportKeyVariants() (exported []*pb.KeyVariant) {
 	maps.DeleteFunc(run.inheritedVariants, func(step world.AgentStep, _ uint64) bool {
-		return run.board != nil && step.Step <= run.board.GetClock(step.Agent)
+		return run.board != nil && (int(step.Agent) >= len(run.agents) || step.Step <= run.board.GetClock(step.Agent))
 	})
 	variants := maps.Clone(run.inheritedVariants)
 	if run.paused {

@@ -164,3 +164,15 @@ func TestRefundOfACallThatARolledBackLedgerLacksCancelsNoOtherCall(t *testing.T)
 	fixture.sendReport(forgotten, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_REJECTED})
 	require.EqualValues(t, 1, run.GetStatistics().CallCount)
 }
+
+// In a run with births, a load has no index above the highest that the loaded steps use.
+func TestLedgerDropsTheKeyVariantOfAnAgentThatTheLoadLacks(t *testing.T) {
+	fixture := newFixture(t)
+	spec, board := buildRow(4, 1000, nil)
+	ledger := &pb.Ledger{KeyVariants: []*pb.KeyVariant{{Agent: 2, Step: 1}, {Agent: 50, Step: 1}}}
+	run := fixture.AddRun(&pb.Run{Uid: 1, Spec: spec, Ledger: ledger})
+	run.Load(board)
+	variants := run.PrepareLedger().GetKeyVariants()
+	require.Len(t, variants, 1)
+	require.EqualValues(t, 2, variants[0].GetAgent())
+}
