@@ -45,6 +45,7 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 	if run == nil {
 		return activity
 	}
+	defer run.uid.TagPanic()
 	statistics := run.schedule.GetStatistics()
 	activity.RunningCallCount = int32(statistics.RunningCallCount)
 	activity.ReadyStepCount = int32(statistics.ReadyStepCount)
@@ -84,6 +85,7 @@ func (core *Core) ExplainAgent(now time.Duration, uid world.RunUID, agent world.
 	if err != nil {
 		return nil, err
 	}
+	defer uid.TagPanic()
 	if agent < 0 || int(agent) >= len(run.load.values.agents) || !run.schedule.IsLiving(agent) {
 		return nil, catalog.NewRefusal(catalog.NotFound, "the run has no agent with index %d", agent)
 	}

@@ -55,6 +55,19 @@ func (run *Run) markChanged() {
 	}
 }
 
+// visitRuns attributes a panic to the run that it is visiting, which the next coordinator then pauses.
+func visitRuns(runs []*Run, visit func(*Run)) {
+	var current *Run
+	defer func() {
+		if cause := recover(); cause != nil {
+			panic(current.uid.WrapPanic(cause))
+		}
+	}()
+	for _, current = range runs {
+		visit(current)
+	}
+}
+
 // beginPass adds to changedRuns the other runs that the decision must visit.
 func (dispatcher *Dispatcher) beginPass(now time.Duration) {
 	for deadlines := &dispatcher.deadlines; len(*deadlines) > 0 && (*deadlines)[0].time <= now; {

@@ -273,6 +273,9 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	if call == nil || !call.state.occupiesSlot() {
 		return
 	}
+	if call.run != nil {
+		defer call.run.uid.TagPanic()
+	}
 	call.worker.counters.observeReport(report)
 	wasWaiting := call.isWaiting
 	if call.isWaiting && report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {

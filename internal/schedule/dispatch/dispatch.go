@@ -102,15 +102,16 @@ type Dispatcher struct {
 	// The zero value selects defaultReportPolicy.
 	ReportPolicy ReportPolicy
 
-	runs      []*Run
-	workers   map[WorkerID]*worker
-	cluster   *routing.Cluster
-	heldCalls callIndex
-	timers    timerHeap
-	random    *rand.Rand
-	runsByUID map[world.RunUID]*Run
-	registry  *budget.Registry
-	nextRound saveRound
+	runs            []*Run
+	workers         map[WorkerID]*worker
+	cluster         *routing.Cluster
+	heldCalls       callIndex
+	timers          timerHeap
+	random          *rand.Rand
+	runsByUID       map[world.RunUID]*Run
+	registry        *budget.Registry
+	nextRound       saveRound
+	drainingWorkers map[*worker]struct{}
 	// endedWorkers has the last session of each worker of registry that has none now.
 	endedWorkers map[WorkerID]*worker
 
@@ -181,7 +182,7 @@ func NewWithControllers(seed uint64, newController admission.Factory) *Dispatche
 		workers: map[WorkerID]*worker{}, cluster: routing.NewCluster(newController),
 		random: random, lastCallID: CallID(random.Int64()), disconnectedWorkers: map[WorkerID]*worker{},
 		runsByUID: map[world.RunUID]*Run{}, registry: budget.NewRegistry(), endedWorkers: map[WorkerID]*worker{},
-		queue: runQueue{groupsByName: map[string]*group{}},
+		queue: runQueue{groupsByName: map[string]*group{}}, drainingWorkers: map[*worker]struct{}{},
 	}
 }
 
@@ -198,38 +199,38 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.Executor.Run(len(dispatcher.changedRuns), func(index int) {
 		dispatcher.changedRuns[index].drainScoreboard()
 	})
-	for _, run := range dispatcher.changedRuns {
+	visitRuns(dispatcher.changedRuns, func(run *Run) {
 		run.retries.fireTimers(now)
 		run.collectReadySteps()
 		run.confirmDecidedResults()
 		run.requestIdleSave(now)
-	}
+	})
 	dispatcher.recheckUnsavedResults(now)
 	dispatcher.startRechecks()
 	dispatcher.updateGroups()
-	for _, run := range dispatcher.changedRuns {
+	visitRuns(dispatcher.changedRuns, func(run *Run) {
 		run.enforceBudgets()
 		run.enforceQuotaDelay(now)
-	}
+	})
 	dispatcher.checkEndpoints(now)
 	dispatcher.limitSlots(now)
-	for _, run := range dispatcher.changedRuns {
+	visitRuns(dispatcher.changedRuns, func(run *Run) {
 		run.startReplay(now)
-	}
+	})
 	dispatcher.startCalls(now)
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)
-		for _, run := range dispatcher.changedRuns {
+		visitRuns(dispatcher.changedRuns, func(run *Run) {
 			if run.bypass.isActive {
 				run.startLowestSteps(now)
 			}
 			run.speculation.startCalls(now)
-		}
+		})
 	}
-	for _, run := range dispatcher.changedRuns {
+	visitRuns(dispatcher.changedRuns, func(run *Run) {
 		run.renewReservation(now)
 		run.bottleneckMeter.setBottleneck(now, run.findBottleneck(now))
-	}
+	})
 	dispatcher.updateSaveDelay()
 	dispatcher.endPass(now)
 
@@ -303,6 +304,7 @@ func (dispatcher *Dispatcher) startQueuedCalls(now time.Duration, isPrefetch boo
 }
 
 func (run *Run) startQueuedCall(now time.Duration, isPrefetch bool) (isStarted bool) {
+	defer run.uid.TagPanic()
 	step, target, measurement := run.ready.Take(now, isPrefetch)
 	if target.Worker == nil {
 		return false

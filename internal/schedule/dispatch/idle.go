@@ -82,7 +82,6 @@ func (run *Run) requestIdleSave(now time.Duration) {
 	if !run.savesIdleSteps() {
 		return
 	}
-	defer run.uid.TagPanic()
 	if run.board.HasDeferredSteps() && now >= run.idleSaves.nextTime {
 		run.board.RequestDeferredSteps()
 		run.idleSaves.nextTime = now + max(minIdleSaveInterval, time.Duration(len(run.agents))*idleSaveIntervalPerAgent)

@@ -30,6 +30,7 @@ func (run *Run) renewReservation(now time.Duration) {
 // PrepareLedger returns the next version of the ledger. The caller writes every version to the
 // run's catalog entry, in order, and then calls HandleLedgerSaved. A paused run reserves nothing.
 func (run *Run) PrepareLedger() *pb.Ledger {
+	defer run.uid.TagPanic()
 	run.activate()
 	next := run.ledger.PrepareVersion(run.getDemand())
 	next.EndpointLimits, next.KeyVariants = run.inheritedLimits, run.exportKeyVariants()

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/world"
 )
 
 func (fixture *fixture) addRuns(runCount int, agentCount int32, model *pb.Model) (runs []*Run) {
@@ -69,4 +70,37 @@ func TestLedgerDoesNotGrowWithTheWorkers(t *testing.T) {
 	require.Same(t, first.WorkerList, second.WorkerList)
 	first.WorkerList = nil
 	require.Less(t, proto.Size(first), 200)
+}
+
+func TestPanicInAnyPartOfADecisionNamesItsRun(t *testing.T) {
+	for name, breakRun := range map[string]func(*fixture, *Run, Start){
+		"start": func(fixture *fixture, run *Run, _ Start) {
+			fixture.addWorker(2, 100)
+			run.agents = run.agents[:1]
+			fixture.takeStarts(0)
+		},
+		"report": func(fixture *fixture, run *Run, start Start) {
+			run.ledger = nil
+			fixture.sendReport(start, &pb.CallReport{})
+		},
+		"ledger": func(_ *fixture, run *Run, _ Start) {
+			run.ledger = nil
+			run.PrepareLedger()
+		},
+		"timer": func(fixture *fixture, run *Run, _ Start) {
+			run.retries.backoffTimers.schedule(0, nil)
+			fixture.takeStarts(0)
+		},
+	} {
+		fixture := newFixture(t, 4)
+		run, starts := fixture.addRuns(2, 10, &pb.Model{})[1], fixture.takeStarts(0)
+		own := starts[slices.IndexFunc(starts, func(start Start) bool { return start.Run == run.uid })]
+		var cause any
+		func() {
+			defer func() { cause = recover() }()
+			breakRun(fixture, run, own)
+		}()
+		require.IsType(t, &world.RunPanic{}, cause, name)
+		require.Equal(t, run.uid, cause.(*world.RunPanic).Run, name)
+	}
 }

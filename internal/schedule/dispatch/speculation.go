@@ -168,7 +168,6 @@ func (speculation *speculation) startCalls(now time.Duration) {
 	if !speculation.needsScan() || now < speculation.nextScanTime || !speculation.run.isSettled() {
 		return
 	}
-	defer speculation.run.uid.TagPanic()
 	speculation.nextScanTime = now + max(time.Duration(speculation.meanLatency.Value/scansPerLatency),
 		minScanInterval, time.Duration(len(speculation.run.agents))*scanIntervalPerAgent)
 	speculation.calls = slices.DeleteFunc(speculation.calls, func(call *call) bool {

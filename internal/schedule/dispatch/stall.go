@@ -183,7 +183,7 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 	var lowestLatency time.Duration
 	var running []*Run
 	hasReadySteps := map[*routing.Table]bool{}
-	for _, run := range dispatcher.activeRuns {
+	visitRuns(dispatcher.activeRuns, func(run *Run) {
 		if run.isRunning() {
 			running, hasReadySteps[run.routes] = append(running, run), run.ready.Len() > 0
 			typicalLatency := run.routes.GetTypicalLatency()
@@ -192,7 +192,7 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 			run.checkWindows(now, typicalLatency)
 			lowestLatency = min(cmp.Or(lowestLatency, math.MaxInt64), max(1, typicalLatency))
 		}
-	}
+	})
 	routing.CheckIsolations(now, hasReadySteps)
 	dispatcher.preemptHungCalls(now, running)
 	dispatcher.statistics.ReportInterval = dispatcher.selectReportInterval()

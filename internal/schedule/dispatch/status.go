@@ -74,11 +74,9 @@ func (run *Run) GetStatistics() RunStatistics {
 
 // CountDrainingWorkers also returns their busy slots, which Statistics.SlotCount excludes.
 func (dispatcher *Dispatcher) CountDrainingWorkers() (workerCount, busySlotCount int) {
-	for _, worker := range dispatcher.workers {
-		if worker.state == sessionDraining {
-			workerCount++
-			busySlotCount += min(worker.BusySlotCount, worker.announcedSlotCount)
-		}
+	for worker := range dispatcher.drainingWorkers {
+		workerCount++
+		busySlotCount += min(worker.BusySlotCount, worker.announcedSlotCount)
 	}
 	return workerCount, busySlotCount
 }

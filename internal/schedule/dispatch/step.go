@@ -69,7 +69,6 @@ func (run *Run) drainScoreboard() {
 
 // collectReadySteps follows drainScoreboard.
 func (run *Run) collectReadySteps() {
-	defer run.uid.TagPanic()
 	run.releaseCertainSteps()
 	for index, agent := range run.readyBuffer {
 		run.preloadAgents(run.readyBuffer, index)

@@ -132,7 +132,7 @@ func (dispatcher *Dispatcher) DrainWorker(id WorkerID) {
 		return
 	}
 	dispatcher.addSlots(drained, -drained.SlotCount)
-	drained.state, drained.SlotCount = sessionDraining, 0
+	drained.state, drained.SlotCount, dispatcher.drainingWorkers[drained] = sessionDraining, 0, struct{}{}
 	for _, call := range drained.listCalls() {
 		if call.isSpeculating() {
 			call.run.cancelCall(call)
@@ -241,6 +241,7 @@ func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID) (*worke
 	}
 	dispatcher.DrainWorker(id)
 	delete(dispatcher.workers, id)
+	delete(dispatcher.drainingWorkers, ended)
 	isMachineEmpty := dispatcher.cluster.RemoveWorker(&ended.Worker)
 	if isMachineEmpty {
 		dispatcher.timers.schedule(now+machineRetention, func() {
