@@ -33,3 +33,10 @@ any wait.
 Prefetch is also off under a rate limit or a concurrency limit, and while another run is active, because these
 all depend on when a call starts. It was off under a budget too, until [budgets](budgets.md) counted a task from its assignment. We rejected recalling a waiting task when a slot frees elsewhere: it may just have
 started, and a run without faults must repeat no call.
+
+## Distant workers
+
+With a round trip of 150 ms and calls of a second, a worker of 64 slots was 86.7% busy as soon as a second run started. Several runs now prefetch if the
+mean round trip is at least 50 ms and 2% of a run's latency, and only while each has eight ready steps for each slot of its equal share. No slot becomes free
+for a run that takes no waiting task, so one short queue ends it for all. From 4%, a worker holds a task for every second slot. In virtual time,
+that worker is then 100.0% busy with one run or three (`TestDistantWorker…`). It was not measured on real processes.

@@ -39,7 +39,7 @@ A rollback still ends the core. It concerns every run on that shard, and no barr
 
 A panic in one run's scoreboard ended the server with its replicas, and the next coordinator would load the same run. Recovering in place is unsafe,
 because the run shares counters and queues with the others. So the driver discards the core, which costs the other runs one failover without an election.
-The code that works on one run tags its panics, and the next core pauses that run without loading it. A panic during a load needs no new core.
+The code that works on one run, which now includes its reports, starts, timers and ledger, tags its panics, and the next core pauses that run without loading it. A panic during a load needs no new core.
 
 With a panic planted in a real server, the other run completed with exactly one call a step and passed `verify`. But a `resume` of the paused run
 panicked before its reply, so the command repeated it for 30 s, and each attempt restarted the core. A run is now loaded again at most once a minute.

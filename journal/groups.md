@@ -1,0 +1,32 @@
+# Groups and priorities
+
+## Shares
+
+Running calls go to groups by weight, within a group by strict priority, and then equally. The unit is a running call, not a start: a team with
+slow calls would otherwise hold most slots. Each free slot goes to the head of a [heap of heaps](many-active-runs.md), so nothing is canceled,
+and what one group cannot use goes to the others by the same rule.
+
+Bursts, which keep a run's data in the CPU caches, add half a burst to each group's mean whatever its weight. With 16 runs in 16 groups that
+would be an error of 25%, so a burst is at most a sixteenth of its group's calls, and ends once a higher priority is ready. In virtual time, groups of 2, 30 and
+10 runs with weights 3, 0.5 and 1 get their shares within 5%.
+
+While workers [collect their reports](collected-reports.md), an urgent run's tasks wait at their workers like the others, by estimate for half a latency. Ending that
+mode for one urgent run would cost the cluster a large part of its rate, so it stays. A worker that started urgent tasks first would remove the wait.
+
+## Budgets
+
+| Option | Outcome |
+| --- | --- |
+| A ledger for each group | Each call would need two reservations, and a failover would have to reconcile both. Not built. |
+| Divide the budget among the runs in advance | A run that ends early strands its part. Not built. |
+| **Sum the runs' ledgers** | Chosen. Nothing new is saved for a call. |
+
+The live sum alone already keeps the billed calls within the budget, because a successor counts each inherited reservation in full. We found that out when a
+mutation that removed the limit on reservations passed the test. That limit stays for another reason: without it the saved ledgers summed to 605 of 600,
+and a crash together with a worker would have left the group's count above its budget. While a run waits for a reservation, the others return theirs unless
+they have a ready step, so the budget is spent to the last call.
+
+Other totals are in the shards, and the coordinator does not follow an ended run. So a run's entry keeps its totals when it ends, and its deletion moves them to the group
+in the roster. The same roster lists the run's UID, so a successor that finds the entry again does not count it twice.
+
+A run that an earlier release completed has no such totals, and counts only its calls. The audit of completed runs could fill them in.
