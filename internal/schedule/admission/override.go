@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"outstep/internal/pb"
@@ -17,7 +18,8 @@ const (
 	// After failed overrides, the next one waits for up to maxSkippedIntervals intervals of fewCallCount successes.
 	maxSkippedIntervals = 32
 	// Up to maxBackgroundOdds failures for each success, background can take over.
-	maxBackgroundOdds = 1.5
+	// More than maxRandomOdds count as a limit.
+	maxBackgroundOdds, maxRandomOdds = 1.5, 13
 )
 
 // override replaces a throttle that has nearly stopped an endpoint which still fails most calls.
@@ -42,7 +44,9 @@ type override struct {
 	// acceptedCount calls were accepted before the override.
 	acceptedCount float64
 	// These are from the last interval under the throttle. baseGoodput is 0 once the experiment has succeeded.
-	baseGoodput, maxFailuresPerSuccess float64
+	baseGoodput, baseSeconds, maxFailuresPerSuccess float64
+	// These are from the first interval of the override.
+	baseSuccessCount, baseFailureCount float64
 	// excessCount is a cumulative sum of the failures beyond maxFailuresPerSuccess.
 	excessCount float64
 	// skipCount intervals remain of the backoffCount that precede the next override.
@@ -60,6 +64,8 @@ func (controller *Adaptive) updateOverride(now time.Duration, end *End) {
 		override.isolatedShare, override.hasIsolatedBurst = numeric.RunningMean{}, false
 		override.onIndex = throttle.history.startCount
 		return
+	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED && override.isOn() &&
+		fewCallCount*convertToSeconds(now-end.StartTime) < override.baseSeconds: // It may have passed no limit.
 	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED:
 		override.successCount++
 		override.excessCount = max(0, override.excessCount-override.maxFailuresPerSuccess)
@@ -104,7 +110,7 @@ func (controller *Adaptive) beginOverrideIfStopped(now time.Duration, end *End) 
 		end.RunningCount <= minWindow && end.Outcome != pb.Outcome_OUTCOME_SUCCEEDED && throttle.retryAfter == 0
 	if isStopped && override.skipCount == 0 {
 		override.baseGoodput = max(min(override.getGoodput(now), throttle.rate), throttle.getMinRate())
-		override.excessCount = 0
+		override.excessCount, override.baseSeconds = 0, controller.meanSeconds.Value
 		override.concurrency = max(minOverrideCount,
 			2*minOverrideGain*min(override.baseGoodput*controller.meanSeconds.Value, minOverrideCount/2))
 		override.maxFailuresPerSuccess = override.getFailureBound()
@@ -160,6 +166,9 @@ func (controller *Adaptive) continueOverride(now time.Duration, end *End) {
 		if minGain*override.failureCount < override.maxFailuresPerSuccess*override.successCount {
 			override.skipCount /= maxGain
 		}
+	case override.showsLimit():
+		override.backoffCount = max(override.backoffCount, fewCallCount)
+		override.endAndBackOff()
 	case override.failureCount < maxBackgroundOdds*override.successCount:
 		share := override.failureCount / (override.failureCount + override.successCount)
 		override.concurrency, override.isolatedShare = 0, numeric.RunningMean{}
@@ -170,10 +179,23 @@ func (controller *Adaptive) continueOverride(now time.Duration, end *End) {
 	default:
 		if override.baseGoodput > 0 { // This interval has measured far more calls than the last.
 			override.maxFailuresPerSuccess, override.baseGoodput = override.getFailureBound(), 0
+			override.baseSuccessCount, override.baseFailureCount = override.successCount, override.failureCount
 		}
-		override.concurrency, override.backoffCount = 2*max(minOverrideCount, load), 0
+		override.concurrency, override.backoffCount = 2*max(minOverrideCount, load), max(0, override.backoffCount-1)
 	}
 	override.beginInterval(now)
+}
+
+// showsLimit reports whether the interval has too many failures for each success to be random. A limit can pass the
+// first interval, since it accepts more than the polls before it, but further calls then only fail.
+func (override *override) showsLimit() bool {
+	odds := override.failureCount / override.successCount
+	maxOdds := maxRandomOdds * (1 + 2/math.Sqrt(override.successCount))
+	if override.baseGoodput == 0 {
+		deviation := math.Sqrt(1/override.successCount + 1/override.baseSuccessCount)
+		maxOdds = min(maxOdds, override.baseFailureCount/override.baseSuccessCount*(minGain+chanceCount*deviation))
+	}
+	return odds > maxOdds
 }
 
 func (override *override) endAndBackOff() {

@@ -56,6 +56,9 @@ type window struct {
 	// isMeasured is set after the first round, and isSaturated from a cut until one fails.
 	isMeasured, isSaturated, hasQueue bool
 	eventTime, successTime            time.Duration
+	// The latest outage ended at outageEndTime, after outageCount successes.
+	outageEndTime time.Duration
+	outageCount   float64
 }
 
 // delivery totals an endpoint's successes. Each call keeps a copy, which gives the goodput during that call.
@@ -119,6 +122,16 @@ func (window *window) advanceTime(now time.Duration, runningCount int) {
 func (window *window) forgetInstantResponses(seconds float64) {
 	window.baseSeconds, window.queueTargetSeconds, window.isMeasured = 0, math.Inf(1), seconds < negligibleSeconds
 	window.current.delivery, window.current.totalLatency, window.fastCount = delivery{}, 0, 0
+}
+
+// spansOutage precedes observeSuccess, and reports whether the call has waited through a time without responses.
+// Such gaps in close succession are the model's new latency.
+func (window *window) spansOutage(now time.Duration, end *End, meanSeconds float64) bool {
+	if convertToSeconds(now-window.successTime) > negligibleSeconds+fewCallCount*meanSeconds &&
+		window.successCount > window.outageCount+maxGain*float64(max(InitialWindow, end.RunningCount)) {
+		window.outageEndTime, window.outageCount = now, window.successCount
+	}
+	return end.StartTime < window.outageEndTime && convertToSeconds(now-end.StartTime) > fewCallCount*meanSeconds
 }
 
 func (window *window) observeSuccess(now time.Duration, end *End, seconds, meanSeconds float64) {
