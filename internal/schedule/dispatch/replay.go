@@ -39,8 +39,9 @@ type stepReplay struct {
 	// input is that of call. A reload may remove it from inputs.
 	input    *pb.KeptInput
 	nextTime time.Duration
-	// agent is that of the step that asked for the latest replay.
-	agent world.AgentIndex
+	// These are from the step that asked for the latest replay. A reload may have removed it.
+	agent      world.AgentIndex
+	stepStatus int32
 	// These grow while the replays fail, while a cache answers them, and while they request another model.
 	failureDelay, cachedDelay, otherModelDelay time.Duration
 	// inconclusiveCount replays have shown neither an outage nor a working model, since the latest call that did.
@@ -175,6 +176,7 @@ func (run *Run) requestReplay(now time.Duration, retry *retryState) {
 	if replay := &run.replay; len(replay.inputs) > 0 && now >= replay.nextTime &&
 		(replay.call == nil || replay.call.state == callEnded) {
 		replay.endpoint, replay.acceptsCache, replay.agent = retry.own.endpoint, retry.hasReply, retry.step.Agent
+		replay.stepStatus = retry.httpStatus
 	}
 }
 
@@ -205,8 +207,8 @@ func (run *Run) finishReplay(now time.Duration, ended *call, report *pb.CallRepo
 		replay.nextTime = now + replay.failureDelay
 		slices.Reverse(replay.inputs)
 		// An outage would have failed it like the step.
-		if waiting, status := run.agents[replay.agent].retry, report.GetHttpStatus(); waiting != nil &&
-			waiting.httpStatus != status && minErrorStatus <= status && status < minServerErrorStatus {
+		status := report.GetHttpStatus()
+		if status != replay.stepStatus && minErrorStatus <= status && status < minServerErrorStatus {
 			return replay.countInconclusiveResult()
 		}
 		replay.inconclusiveCount = 0
