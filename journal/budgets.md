@@ -141,6 +141,8 @@ budget for 100, and now makes 100. The price is that a slow free step with conte
 
 ### A steady history
 
+This rule [now applies only to fractions](#one-rule-for-costs-that-are-not-known).
+
 A fixed ceiling made a run at 1 credit a call, under a budget of 80,000, a hundred times slower. No rule without a unit fixes that alone.
 It could not distinguish 1 token a call under 5,000, where a call of 1,000 is likely, from 3,000 under 15 million, where one of 3 million is
 not. And a history of zeros has no scale at all. So the fixed ceiling stays as the prior, and the history lowers it in any unit:
@@ -199,5 +201,6 @@ No rule without the name can have both the bound for tokens and the speed for cr
 | 1 or 8 | 217, 191 | 3,248 | Under 110 |
 | 4,096 | 109 | 109 | Under 110 |
 
-That is the price. A ceiling of 10,000 for every whole number would take 10,000 latencies in the second row. A history with a larger scale would take about
+The first row slowed every budget in dollars, and no test of tokens needs that, so fractions kept the history and take 158. The second row is
+the price, and a known issue. A ceiling of 10,000 for every whole number would take 10,000 latencies in the second row. A history with a larger scale would take about
 2,000, by calculation, and would lower the ceiling of tokens in long runs. The ceiling of tokens is now below 10,000 only while no call has cost 10.

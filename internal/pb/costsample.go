@@ -21,9 +21,10 @@ const (
 	MaxExcessCalls = 8
 	// MaxAssumedCost is a long prompt in tokens.
 	MaxAssumedCost = 10_000
-	// A call is assumed to cost at most this many times the highest cost so far. A count can be as low as 1,
-	// whereas a fraction is a price, which follows whole prompts.
-	countCostMargin, fractionalCostMargin = 1000, 100
+	// A call is assumed to cost at most countCostMargin times the highest count so far, since that can be as low as 1.
+	countCostMargin = 1000
+	// A fraction is a price, which follows whole prompts. After n calls its margin is priceMarginScale/n, within these.
+	minPriceMargin, maxPriceMargin, priceMarginScale = 10, 100, 1e6
 )
 
 // ComputeCostCeiling returns a cost that no call under an estimated budget is assumed to exceed.
@@ -31,7 +32,8 @@ func (model *Model) ComputeCostCeiling(spending Spending) float64 {
 	highestCost := max(spending.GetUnknownCost(), spending.Sample.GetHighestCost())
 	ceiling := max(MaxAssumedCost, float64(model.GetOpenai().GetMaxTokens()))
 	if reported := spending.Sample.GetHighestCost(); reported != math.Trunc(reported) {
-		ceiling = min(ceiling, fractionalCostMargin*highestCost)
+		margin := min(max(minPriceMargin, priceMarginScale*highestCost/spending.Total), maxPriceMargin)
+		ceiling = min(ceiling, margin*highestCost)
 	} else if reported > 0 {
 		ceiling = min(ceiling, countCostMargin*highestCost)
 	}

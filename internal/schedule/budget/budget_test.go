@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"outstep/internal/pb"
+	"outstep/test/fixtures/knownbug"
 )
 
 type usageMap = map[string]float64
@@ -127,6 +128,24 @@ func TestTheCallsInFlightDependOnTheCostsAndNotOnTheName(t *testing.T) {
 			assert.InDelta(t, expectedCount, spender.startCalls(), 1, "%v %s", cost, name)
 		}
 	}
+}
+
+// countSteadyLatencies spends a budget for 80,000 equal calls on 800 slots. Without one, 100 latencies suffice.
+func countSteadyLatencies(t *testing.T, cost float64) int {
+	spender := newSpender(800, &pb.Model{Budget: usageMap{"cost": 80_000 * cost}})
+	roundCount := spender.countLatencies(func(int) float64 { return cost })
+	require.Equal(t, 80_000*cost, spender.progress.Usage["cost"])
+	return roundCount
+}
+
+func TestASteadyHistoryAdmitsManyCallsUnderAPriceOrALargeCount(t *testing.T) {
+	for _, cost := range []float64{1.0 / 1024, 4096} {
+		assert.Less(t, countSteadyLatencies(t, cost), 250, "cost %v", cost)
+	}
+}
+
+func TestASteadyHistoryAdmitsManyCallsUnderASmallCount(t *testing.T) {
+	require.Less(knownbug.ExpectFailure(t), max(countSteadyLatencies(t, 1), countSteadyLatencies(t, 8)), 250)
 }
 
 func TestADeclaredMaximumAdmitsManyCallsInAnyUnit(t *testing.T) {
