@@ -9,10 +9,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/internal/rpc/api"
+	"outstep/test/fixtures/hive"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -207,4 +210,46 @@ func TestArchiveKeepsCompressedValuesAndTheirDeltas(t *testing.T) {
 	require.Contains(t, exported, string(drawText(1007, 5000)))
 	original.waitUntilArchived(7)
 	require.Equal(t, exported, runOutstep(t, "export", original.id, "--archive", url))
+}
+
+// The run is a fork, so it also carries messages and inherits ids.
+func TestArchiveOfARunWithBirthsHasTheStepsAboveMinStep(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	url := "file://" + t.TempDir()
+	town := startHive(t, hive.Model{SpawnShare: 0.08, RemoveShare: 0.12}, 60,
+		"steps: 20\n"+remoteHiveSettings+"6\nmax_neighbors: 3", "")
+	lost := startArchivedCluster(t, url, 3)
+	origin := lost.submitRun(t, town.path)
+	origin.runCommand("wait")
+	expected, heldCallCount := origin.runCommand("export", "--steps=5:"), town.callCount.Load()+100
+	town.onCall.Store(new(func(callCount int64, request *http.Request) {
+		if callCount == heldCallCount {
+			<-request.Context().Done()
+		}
+	}))
+	fork := lost.submitRun(t, town.writeFork(t, fmt.Sprintf("run: %s, step: 4", origin.id)))
+	var status runStatus
+	waitUntil(t, "the other agents are ahead", func() bool {
+		status = fork.getStatus()
+		return town.callCount.Load() >= heldCallCount && status.MaxStep >= status.MinStep+4
+	})
+	lost.waitForArchiveSince(t, time.Now())
+	lost.Kill()
+
+	restored := &run{t, getSharedCluster(t, 1), fork.id}
+	restored.cluster.startCommand(t, "restore", "--archive", url, fork.id).requireExit(0)
+	require.GreaterOrEqual(t, restored.getStatus().SavedSteps, status.SavedSteps)
+	restored.runCommand("resume")
+	restored.waitAndExport()
+	require.Equal(t, expected, restored.runCommand("export", "--steps=5:"))
+}
+
+// waitForArchiveSince returns once the archive has everything that was saved before startTime.
+func (cluster *cluster) waitForArchiveSince(t *testing.T, startTime time.Time) {
+	waitUntil(t, "the archive has caught up", func() bool {
+		elapsed := time.Since(startTime)
+		status, body := cluster.fetchPath(t, "/v1/cluster/health")
+		return status == http.StatusOK && parseJSON[api.ClusterHealth](t, body).ArchiveAgeSeconds < elapsed.Seconds()
+	})
 }

@@ -73,26 +73,27 @@ func (increment *increment) extendChain(ctx context.Context, previous *chain) (_
 	if err != nil {
 		return nil, err
 	}
-	parent, clocks := head, slices.Clone(previous.clocks)
-	if !isCurrent || clocks == nil {
+	parent, discardsTail := head, !isCurrent || previous.clocks == nil
+	if discardsTail {
 		if parent, err = increment.findParent(ctx, head); err != nil {
 			return nil, err
 		}
-		clocks = nil
 	}
 	if isCurrent && parent == head && increment.isCoveredBy(previous) {
 		return previous, nil
 	}
 	increment.startManifest(parent, startTime)
-	increment.next.DiscardsTail, increment.next.LastHistoryId = clocks == nil, id.Header
+	increment.next.DiscardsTail, increment.next.LastHistoryId = discardsTail, id.Header
 	if parent == nil {
 		if err := increment.writeInitialObjects(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if clocks == nil && !increment.run.GetSpec().HasBirths() {
-		clocks = slices.Repeat([]world.Step{world.Step(increment.next.Progress.MinStep)},
-			int(increment.run.GetSpec().GetAgentCount()))
+	var clocks *clockTable
+	if discardsTail {
+		clocks = newClockTable(increment.run.GetSpec(), world.Step(increment.next.Progress.MinStep))
+	} else {
+		clocks = previous.clocks.clone()
 	}
 	if err := increment.writeRecords(ctx, id, lastStep, clocks); err != nil {
 		return nil, err
@@ -120,15 +121,12 @@ func (increment *increment) readProgress(ctx context.Context) (*pb.Progress, err
 	return pb.SumProgress(shards), err
 }
 
-// getLastStep returns the end of a block of spans, so that the scan cuts none. Like a backup, the archive of a run with
-// births has only complete steps.
+// getLastStep returns the end of a block of spans, so that the scan cuts none. A run without living agents has
+// its lowest clock above the highest.
 func (increment *increment) getLastStep() world.Step {
 	spec, progress := increment.run.GetSpec(), increment.progress
-	lastStep := world.Step(progress.GetMaxStep()).GetBlockStart() + world.SpanBlockSteps - 1
-	if spec.HasBirths() {
-		lastStep = world.Step(progress.GetMinStep())
-	}
-	return min(lastStep, world.Step(spec.GetSteps()))
+	highestStep := world.Step(max(progress.GetMinStep(), progress.GetMaxStep()))
+	return min(highestStep.GetBlockStart()+world.SpanBlockSteps-1, world.Step(spec.GetSteps()))
 }
 
 // isCoveredBy requires that the head of previous is current.
@@ -186,45 +184,52 @@ func (increment *increment) writeInitialObjects(ctx context.Context) error {
 	return err
 }
 
-// writeRecords writes those that follow clocks, and advances clocks unless it is nil.
+// scanRecords visits the records from step + 1 to lastStep, and of a span that covers step the rest.
+func (increment *increment) scanRecords(
+	ctx context.Context, id *query.HistoryID, step, lastStep world.Step, visit world.RecordVisitor,
+) error {
+	if step >= lastStep {
+		return nil
+	}
+	// A scan resolves the references of its first step, so it begins one earlier and skips that.
+	firstStep := max(step, world.Step(increment.run.GetSpec().GetFirstStep()))
+	return increment.cluster.ScanHistory(ctx, increment.run, &api.ScanRequest{
+		Selection:  api.Selection{FirstStep: firstStep, LastStep: lastStep, AllowUnsaved: true, KeepsFrames: true},
+		ResumeStep: step + 1,
+	}, id, visit)
+}
+
+// writeRecords writes those that follow clocks, and advances clocks.
 func (increment *increment) writeRecords(
-	ctx context.Context, id *query.HistoryID, lastStep world.Step, clocks []world.Step,
+	ctx context.Context, id *query.HistoryID, lastStep world.Step, clocks *clockTable,
 ) (err error) {
-	next, archivedStep := increment.next, world.Step(increment.next.Progress.MinStep)
+	next, previousStep := increment.next, world.Step(increment.next.Progress.MinStep)
 	completeStep := min(world.Step(increment.progress.GetMinStep()), lastStep)
+	saved, hasBirths := savedClocks{}, increment.run.GetSpec().HasBirths()
+	if hasBirths {
+		if err := increment.scanRecords(ctx, id, completeStep, lastStep, saved.addRecord); err != nil {
+			return err
+		}
+	}
 	writer := &recordWriter{objects: newObjectWriter(ctx, increment.layout, increment.run, "records")}
-	previousStep := archivedStep
-	addRecord := func(record *world.Record, encoded []byte) error {
+	err = increment.scanRecords(ctx, id, previousStep, lastStep, func(record *world.Record, encoded []byte) error {
 		if record.Step > previousStep && record.Step <= completeStep && writer.byteCount >= increment.maxBytes {
 			completeStep = record.Step - 1
 			return errIncrementFull
 		}
 		previousStep = record.Step
-		if clocks != nil {
-			// A scan may skip a step that is saved meanwhile, and yet return its successor.
-			if record.Step != clocks[record.Agent]+1 {
-				return nil
-			}
-			clocks[record.Agent] = record.GetLastStep()
+		if hasBirths && record.Step > completeStep && !saved.hasFamily(record) || !clocks.acceptRecord(record) {
+			return nil
 		}
 		return writer.writeRecord(record.AgentStep, encoded)
-	}
-	if archivedStep < lastStep {
-		// A scan resolves the references of its first step, so that is the last archived one, which it then skips.
-		firstStep := max(archivedStep, world.Step(increment.run.GetSpec().GetFirstStep()))
-		err = increment.cluster.ScanHistory(ctx, increment.run, &api.ScanRequest{
-			Selection:  api.Selection{FirstStep: firstStep, LastStep: lastStep, AllowUnsaved: true, KeepsFrames: true},
-			ResumeStep: archivedStep + 1,
-		}, id, addRecord)
-	}
+	})
 	if errors.Is(err, errIncrementFull) {
 		next.CoveredSteps, err = -1, nil
 	} else {
 		next.IsCatchingUp = false
 	}
-	if err == nil && clocks != nil && slices.Min(clocks) < completeStep {
-		err = fmt.Errorf("the shards have returned no step %d of an agent, although all have saved step %d",
-			slices.Min(clocks)+1, completeStep)
+	if err == nil && !clocks.raiseMinStep(completeStep) {
+		err = fmt.Errorf("the shards have omitted a record, although all agents have saved step %d", completeStep)
 	}
 	next.Progress.MinStep, next.LastStep = int32(completeStep), int32(lastStep)
 	next.Records, err = writer.close(err)

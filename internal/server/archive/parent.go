@@ -26,8 +26,8 @@ type chain struct {
 	// head is nil if the run has no readable manifest, and run is its catalog entry.
 	head *manifest
 	run  *pb.Run
-	// clocks has each agent's last archived step. It is nil if another process wrote head, or the run has births.
-	clocks []world.Step
+	// clocks is nil if another leader has written head.
+	clocks *clockTable
 	// sequence is the highest among the run's manifests.
 	sequence int64
 }
