@@ -32,7 +32,8 @@ atomic write that backups use. Neither build time was measured.
 - Each increment scans the open steps again. A scan that takes the known clocks, as a resumed feed does, would avoid that.
 - Nothing checks an object after it was written, except `restore --check`. A leader notices only a lost newest manifest or a replaced bucket.
 - Objects of failed increments and of discarded histories stay.
-- A run that is deleted before its next increment loses those steps. A restored run is archived again whole, under its new UID.
+- A run that is deleted while it is running, or while the archive is unusable, loses its last steps. Refusing that would keep a full disk full.
+- A restored run is archived again whole, under its new UID.
 - `export` and `verify` restore the whole run first.
 
 ## Design of `--retain`, not built

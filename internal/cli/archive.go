@@ -186,34 +186,44 @@ func printArchivedRuns(command *cobra.Command, flag archiveFlag, selection *runS
 	return cmp.Or(printTable(command.OutOrStdout(), buildRunRows(statuses, false)), catalogErr)
 }
 
-// archiveNoticeDelay is how long outstep run waits for the archive before it says why.
-const archiveNoticeDelay = 10 * time.Second
+// archiveNoticeDelay is how long a local cluster waits for the archive before it says why.
+const archiveNoticeDelay = 2 * time.Second
 
-// waitUntilArchived keeps the servers of a run that has ended until the archive has its steps, and updates
-// ended.ArchivedStep.
-func (run *localRun) waitUntilArchived(ctx context.Context, ended *api.RunStatus) error {
-	if run.archive.bucket == nil || !ended.HasEnded() {
+// waitUntilArchived keeps the servers until the archive has the steps of stopped, or if that is nil of all runs, and
+// updates stopped.ArchivedStep. No worker may be running.
+func (local *localClusterFlags) waitUntilArchived(
+	ctx context.Context, cluster *client.Client, stopped *api.RunStatus, stderr io.Writer,
+) error {
+	if local.archive.bucket == nil {
 		return nil
 	}
-	noticeTime := time.Now().Add(archiveNoticeDelay)
-	err := pollUntilDone(ctx, func() (bool, error) {
-		status, err := run.client.GetRun(ctx, ended.RunReference)
+	startTime := time.Now()
+	noticeTime := startTime.Add(archiveNoticeDelay)
+	err := pollUntilDone(ctx, func() (isDone bool, err error) {
+		elapsed := time.Since(startTime)
+		health, err := cluster.GetClusterHealth(ctx)
 		if err != nil {
 			return false, err
 		}
-		if time.Now().After(noticeTime) {
-			noticeTime = time.Now().Add(time.Minute)
-			notice := []string{"Waiting for the archive"}
-			if health, err := run.client.GetClusterHealth(ctx); err == nil {
-				notice = append(notice, health.Problems...)
+		isDone = health.ArchiveAgeSeconds < elapsed.Seconds()
+		if stopped != nil {
+			status, err := cluster.GetRun(ctx, stopped.RunReference)
+			if err != nil {
+				return false, err
 			}
-			fmt.Fprintln(run.stderr, escapeText(strings.Join(notice, "; "))+".")
+			stopped.ArchivedStep = status.ArchivedStep
+			isComplete := status.ArchivedStep != nil && *status.ArchivedStep == status.MinStep
+			isDone = isComplete && (isDone || status.MinStep == status.MaxStep && status.HasEnded())
 		}
-		ended.ArchivedStep = status.ArchivedStep
-		return status.ArchivedStep != nil && *status.ArchivedStep == status.MinStep, nil
+		if !isDone && time.Now().After(noticeTime) {
+			noticeTime = time.Now().Add(time.Minute)
+			notice := strings.Join(append([]string{"Waiting for the archive"}, health.Problems...), "; ")
+			fmt.Fprintf(stderr, "%s. Press Ctrl-C to stop waiting.\n", escapeText(notice))
+		}
+		return isDone, nil
 	})
 	if err != nil {
-		return fmt.Errorf("%w\nthe archive lacks steps of the run; the same command copies them", err)
+		return fmt.Errorf("%w\nthe archive may lack saved steps; the same command copies them", err)
 	}
 	return nil
 }

@@ -120,7 +120,8 @@ func (run *localRun) execute(ctx context.Context) error {
 		return err
 	}
 	if status.HasEnded() {
-		return cmp.Or(run.waitUntilArchived(ctx, status), run.printSummary(status, nil), checkCompleted(status))
+		err := run.waitUntilArchived(ctx, run.client, status, run.stderr)
+		return cmp.Or(err, run.printSummary(status, nil), checkCompleted(status))
 	}
 	return run.followRun(ctx, status)
 }
@@ -238,7 +239,7 @@ func (run *localRun) finishRun(ctx context.Context, meter *progressMeter, interr
 	status, err := run.client.GetRun(ctx, meter.latest.RunReference)
 	if err == nil {
 		rows := meter.buildSummaryRows(run.Spec.GetModel())
-		err = cmp.Or(run.waitUntilArchived(ctx, status), run.printSummary(status, rows))
+		err = cmp.Or(run.waitUntilArchived(ctx, run.client, status, run.stderr), run.printSummary(status, rows))
 	}
 	if err != nil {
 		return cmp.Or(interruption, err)

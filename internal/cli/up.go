@@ -119,7 +119,9 @@ Other commands find the cluster through the same --data-dir. Ctrl-C saves the ca
 			return context.Cause(ctx)
 		}
 		command.PrintErrln("Saving the calls in flight. Press Ctrl-C again to abandon them.")
-		return nil
+		ctx = getAbortContext(command.Context())
+		cluster.StopWorkers(ctx)
+		return local.waitUntilArchived(ctx, opened, nil, command.ErrOrStderr())
 	}
 	return command
 }

@@ -107,6 +107,16 @@ func checkRestoreAfterLoss(t *testing.T, url, setting string, hasBirths bool) {
 	restored.requireReplay(path, exported)
 }
 
+func TestRunArchivesItsLastStepsBeforeItExitsAtAPause(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	local, url, restored := newBudgetedRun(t), "file://"+t.TempDir(), t.TempDir()
+	startOutstep(t, "run", local.path, "--data-dir", local.directory, "--workers", "1", "--archive", url,
+		"--set", "model.budget.calls=10").requireExit(1, "paused")
+	runOutstep(t, "restore", "town", "--archive", url, "--data-dir", restored)
+	status := parseJSON[runStatus](t, runOutstep(t, "status", "town", "--json", "--data-dir", restored))
+	require.Equal(t, 10, status.SavedSteps)
+}
+
 func TestArchiveFollowsARewind(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	local, url := newBudgetedRun(t), "file://"+t.TempDir()
@@ -145,22 +155,23 @@ func TestArchiveSurvivesAnOutageAndNamesEachLostObject(t *testing.T) {
 		return strings.Contains(body, "the archive is unreachable") && strings.Contains(body, `"degraded"`)
 	}
 	path := startModel(t, respondRandomly).writeScenario(t, 10, buildAgentLines(10)...)
-	deleted, kept := cluster.submitRun(t, path), cluster.submitRun(t, path)
-	deletedExport := deleted.waitAndExport()
+	kept := cluster.submitRun(t, path)
+	kept.runCommand("wait")
 	waitUntil(t, "the cluster is degraded", hasArchiveProblem)
 	require.Contains(t, kept.fetchBody(""), `"archived_step":null`)
 
 	require.NoError(t, os.Remove(directory))
-	deleted.waitUntilArchived(10)
 	kept.waitUntilArchived(10)
 	waitUntil(t, "the cluster is not degraded", func() bool { return !hasArchiveProblem() })
+	deleted := cluster.submitRun(t, path)
+	deleted.runCommand("wait")
 	deleted.runCommand("delete", "--yes")
 	waitUntil(t, "the deletion is archived", func() bool {
 		return !strings.Contains(runOutstep(t, "runs", "--archive", url), deleted.id+" ")
 	})
 	cluster.Kill()
 	require.Contains(t, runOutstep(t, "runs", "--archive", url), kept.id)
-	require.Equal(t, deletedExport, runOutstep(t, "export", deleted.id, "--archive", url))
+	require.Contains(t, runOutstep(t, "restore", deleted.id, "--archive", url, "--check"), "up to step 10 of 10")
 
 	checkedCount := 0
 	for _, key := range listObjects(t, directory) {

@@ -47,7 +47,8 @@ type archiver struct {
 	probeTime time.Time
 	probeErr  error
 	// runs has the visible runs, and is nil until they have been listed.
-	runs map[uint64]*runState
+	runs     map[uint64]*runState
+	listTime time.Time
 	// undeletedUIDs has the runs of the archive, of any cluster, that it does not list as deleted.
 	undeletedUIDs map[uint64]bool
 	// incrementCount is that of the increments in progress.
@@ -145,6 +146,7 @@ func (archiver *archiver) markDeletedRuns(ctx context.Context) error {
 
 // updateRuns keeps the earlier list if the catalog is unreadable, which the cluster's health shows anyway.
 func (archiver *archiver) updateRuns(ctx context.Context) {
+	startTime := time.Now()
 	entries, err := archiver.Cluster.ListRuns(ctx)
 	if err != nil {
 		return
@@ -153,11 +155,11 @@ func (archiver *archiver) updateRuns(ctx context.Context) {
 	defer archiver.mutex.Unlock()
 	runs := make(map[uint64]*runState, len(entries))
 	for _, entry := range entries {
-		state := cmp.Or(archiver.runs[entry.GetUid()], &runState{syncTime: time.Now()})
+		state := cmp.Or(archiver.runs[entry.GetUid()], &runState{syncTime: cmp.Or(archiver.listTime, startTime)})
 		state.setEntry(entry)
 		runs[entry.GetUid()] = state
 	}
-	archiver.runs = runs
+	archiver.runs, archiver.listTime = runs, startTime
 }
 
 func (archiver *archiver) startIncrements(ctx context.Context) {
@@ -218,16 +220,10 @@ func (archiver *archiver) getStatus() *pb.ArchiveStatus {
 	if archiver.runs == nil {
 		return nil
 	}
-	status, age := &pb.ArchiveStatus{Runs: map[uint64]*pb.ArchivedStep{}}, time.Duration(0)
-	var bucketErr, lateErr error
+	status, age := &pb.ArchiveStatus{Runs: map[uint64]*pb.ArchivedStep{}}, time.Since(archiver.listTime)
+	bucketErr, lateErr := error(nil), errors.New("the runs cannot be listed")
 	for uid, state := range archiver.runs {
-		if state.chain == nil {
-			status.Runs[uid] = &pb.ArchivedStep{IsLoading: true}
-		} else {
-			status.Runs[uid] = &pb.ArchivedStep{
-				Step: int32(state.chain.head.getMinStep()), RewindGeneration: state.chain.run.GetRewindGeneration(),
-			}
-		}
+		status.Runs[uid] = state.describeChain()
 		if _, isBucketError := errors.AsType[bucketError](state.err); isBucketError {
 			bucketErr = state.err
 		}

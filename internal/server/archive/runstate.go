@@ -39,6 +39,18 @@ func (state *runState) getSyncTime() time.Time {
 	return state.syncTime
 }
 
+func (state *runState) describeChain() *pb.ArchivedStep {
+	if state.chain == nil {
+		return &pb.ArchivedStep{IsLoading: true}
+	}
+	head, run := state.chain.head, state.chain.run
+	archived := &pb.ArchivedStep{Step: int32(head.getMinStep()), RewindGeneration: run.GetRewindGeneration()}
+	if head.GetCoveredSteps() >= 0 {
+		archived.State, archived.Steps = run.GetState(), run.GetSpec().GetSteps()
+	}
+	return archived
+}
+
 // compareUrgency puts the active runs first, since a new leader must check every ended one too.
 func compareUrgency(a, b *runState) int {
 	isUnchecked := func(state *runState) bool { return state.chain == nil && !state.entry.IsActive() }

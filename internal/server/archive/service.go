@@ -126,6 +126,15 @@ func (service *Service) GetStatus() *pb.ArchiveStatus {
 	}
 }
 
+// IsCatchingUp reports whether run has just stopped, and a working archive is about to get its last steps.
+func (service *Service) IsCatchingUp(run *pb.Run) bool {
+	status := service.GetStatus()
+	archived := status.GetRuns()[run.GetUid()]
+	return status != nil && status.GetProblem() == "" && status.GetAge().AsDuration() <= maxAge &&
+		run.GetState() != pb.RunState_RUN_STATE_RUNNING &&
+		(archived.GetState() != run.GetState() || archived.GetSteps() != run.GetSpec().GetSteps())
+}
+
 // GetArchivedStep returns the step up to which the archive can restore run, or nil. minStep is the run's.
 func (service *Service) GetArchivedStep(run *pb.Run, minStep world.Step) *world.Step {
 	archived := service.GetStatus().GetRuns()[run.GetUid()]
