@@ -49,4 +49,4 @@ atomic write that backups use. Neither build time was measured.
 
 Steps 2 and 5 touch digests and repair, and are the risk. `delete --purge` removes `runs/UID/`, since no other run refers to its objects.
 
-A backup that survives a failover can use the same ids: the client keeps the blocks up to the last complete step whose id is unchanged.
+A backup still starts again if its own server fails, or if a failover comes before all agents have passed its last step. One that survives those can use the same ids: the client keeps the blocks up to the last complete step whose id is unchanged.

@@ -22,7 +22,7 @@ last records reflect. Steps saved during the backup but absent from it count as 
 the original's export.
 
 A rollback during a backup could mix two histories, and the file drops the lineages that would reveal it. So a backup fails if a new
-generation saved a record meanwhile. An ordinary failover of a running run therefore restarts it too. Requiring an unchanged
+generation saved a record meanwhile. An ordinary failover of a running run therefore restarts it too, unless the new generation begins above the backup's last step. Requiring an unchanged
 generation would also have restarted backups with `--data-dir`, whose coordinator starts at the same moment. One gap remains: a step
 that the backup read, that the coordinator never saw, and that a rollback of a whole shard then lost, can be saved again within one
 generation. `verify` finds that.

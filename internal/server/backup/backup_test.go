@@ -104,8 +104,10 @@ func TestABackupFailsIfTheHistoryMayHaveChanged(t *testing.T) {
 		"new used generation": {addGeneration(&pb.Generation{Id: 3, HasRecords: true}), codes.Unavailable},
 		"rolled back":         {func(source *memorySource) { source.lineage = source.lineage[:1] }, codes.Unavailable},
 
-		"rewound":     {func(source *memorySource) { source.run.RewindGeneration = 3 }, codes.Unavailable},
-		"resubmitted": {func(source *memorySource) { source.run.Uid++ }, codes.NotFound},
+		"among the steps": {addGeneration(&pb.Generation{Id: 3, HasRecords: true, MinStep: 1}), codes.Unavailable},
+		"above the steps": {addGeneration(&pb.Generation{Id: 3, HasRecords: true, MinStep: 2}), codes.OK},
+		"rewound":         {func(source *memorySource) { source.run.RewindGeneration = 3 }, codes.Unavailable},
+		"resubmitted":     {func(source *memorySource) { source.run.Uid++ }, codes.NotFound},
 	} {
 		t.Run(name, func(t *testing.T) {
 			source := newMemorySource()

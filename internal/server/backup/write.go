@@ -200,9 +200,11 @@ func mayHaveForkedAtReopening(earlierShards, laterShards []*pb.Progress, wasRunn
 	return false
 }
 
-// mayHaveForked reports whether a key can have had records of two generations between the two readings. It has not if
-// each shard's lineage still has its earlier generation, and no generation that began meanwhile has saved a record.
+// mayHaveForked reports whether a key that was read can have had records of two generations between the two readings.
+// It has not if each shard's lineage still has its earlier generation, and each generation that began meanwhile has
+// saved no record, or began above all those keys.
 func mayHaveForked(earlierShards, laterShards []*pb.Progress) bool {
+	lastReadStep := pb.SumProgress(earlierShards).GetMaxStep()
 	isKnown := map[uint64]bool{}
 	for _, shard := range earlierShards {
 		for _, generation := range shard.GetLineage().GetGenerations() {
@@ -213,7 +215,7 @@ func mayHaveForked(earlierShards, laterShards []*pb.Progress) bool {
 		earlierID := earlierShards[index].GetGeneration()
 		hasEarlier := earlierID == 0
 		for _, generation := range shard.GetLineage().GetGenerations() {
-			if generation.GetHasRecords() && !isKnown[generation.GetId()] {
+			if generation.GetHasRecords() && !isKnown[generation.GetId()] && generation.GetMinStep() < lastReadStep {
 				return true
 			}
 			hasEarlier = hasEarlier || generation.GetId() == earlierID
