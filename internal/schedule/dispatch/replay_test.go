@@ -181,3 +181,19 @@ func TestAStepOfAStalledCrowdTakesAnExactNumberOfAttemptsAndReplays(t *testing.T
 	assert.Equal(t, 2*minOwnFailureCount+burstCount, attemptCount, "5 without a witness, 5 own ones and a burst")
 	assert.Equal(t, minOwnFailureCount, replayCount, "one witness for each own failure")
 }
+
+func TestAReplayMayFailAfterAnUnloadHasRemovedTheFailingAgent(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 16)
+	run := service.addColdRun(20, 1, buildModelAt("a"))
+	service.injectFault(outagesByName["502"], func(start Start) bool {
+		return start.IsReplay || start.AgentStep == world.AgentStep{Agent: 19, Step: 3}
+	})
+	for run.replay.call == nil {
+		service.serveCalls(time.Millisecond)
+	}
+	run.hasBirths = true
+	run.Unload(&pb.RunSpec{AgentCount: 1})
+	service.serveCalls(time.Minute)
+	require.Less(t, len(run.agents), 20)
+	require.Positive(t, run.replay.failureDelay)
+}
