@@ -59,8 +59,11 @@ type Ledger struct {
 	// These are the latencies of the slowest success and of the slowest canceled call.
 	maxSuccessLatency, maxCanceledLatency time.Duration
 
-	groupPart    groupPart
-	registry     *Registry
+	groupPart groupPart
+	registry  *Registry
+	uid       uint64
+	// users has each worker with a count of the run, and may have others or repetitions.
+	users        []*WorkerCounts
 	onCorrection func()
 	accounts     [accountCount]account
 	// inherited is nil if the stored version had no accounts.

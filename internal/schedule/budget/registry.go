@@ -34,21 +34,43 @@ func NewRegistry() *Registry {
 	return &Registry{workers: map[uint64]*WorkerCounts{}, ledgers: map[uint64]*Ledger{}}
 }
 
-// AddCalls accompanies each Ledger.ObserveStart, and each refund by Ledger.ObserveReport.
-func (counts *WorkerCounts) AddCalls(uid world.RunUID, count int64) {
-	counts.byRun[uint64(uid)] += count
+// CountWorkerCalls accompanies each ObserveStart, and each refund by ObserveReport.
+func (ledger *Ledger) CountWorkerCalls(counts *WorkerCounts, count int64) {
+	runCount := len(counts.byRun)
+	if counts.byRun[ledger.uid] += count; len(counts.byRun) > runCount {
+		ledger.addUser(counts)
+	}
 }
 
-// HasRun reports whether the worker may have received a task of the run.
-func (counts *WorkerCounts) HasRun(uid world.RunUID) bool {
-	_, hasCount := counts.byRun[uint64(uid)]
+func (counts *WorkerCounts) hasRun(uid uint64) bool {
+	_, hasCount := counts.byRun[uid]
 	return hasCount
+}
+
+func (ledger *Ledger) addUser(counts *WorkerCounts) {
+	if users := ledger.users; len(users) == cap(users) && len(users) > len(ledger.registry.workers) {
+		users = slices.DeleteFunc(users, func(user *WorkerCounts) bool { return user.byRun == nil })
+		ledger.users = slices.Grow(users, len(users))
+	}
+	ledger.users = append(ledger.users, counts)
+}
+
+// ListWorkerIDs returns, in any order, every worker that may have received a task of the run.
+func (ledger *Ledger) ListWorkerIDs() (ids []uint64) {
+	for _, user := range ledger.users {
+		ids = append(ids, user.id)
+	}
+	return ids
 }
 
 // AddLedger continues the ledger of a catalog entry. It calls onCorrection whenever an announcement changes its totals.
 func (registry *Registry) AddLedger(entry *pb.Run, onCorrection func()) *Ledger {
 	ledger, stored := NewLedger(entry), entry.GetLedger()
-	ledger.registry, ledger.onCorrection, registry.ledgers[entry.GetUid()] = registry, onCorrection, ledger
+	ledger.uid, ledger.registry, ledger.onCorrection = entry.GetUid(), registry, onCorrection
+	registry.ledgers[ledger.uid] = ledger
+	if stored == nil { // No call starts without a saved version.
+		return ledger
+	}
 	if list := stored.GetWorkerList(); list != nil && len(stored.GetAccountSums()) == accountCount {
 		ledger.inherited = registry.inheritList(list)
 		ledger.inherited.ledgers = append(ledger.inherited.ledgers, ledger)
@@ -57,7 +79,8 @@ func (registry *Registry) AddLedger(entry *pb.Run, onCorrection func()) *Ledger 
 		}
 	}
 	for id, counts := range registry.workers {
-		if callCount := counts.byRun[entry.GetUid()]; callCount != 0 {
+		if callCount, hasCount := counts.byRun[ledger.uid]; hasCount {
+			ledger.addUser(counts)
 			ledger.addWorkerCount(id, callCount)
 			if !counts.isOpen {
 				ledger.accounts[getAccountIndex(id)].openSum -= callCount
@@ -91,8 +114,8 @@ func (registry *Registry) RemoveLedger(uid world.RunUID) {
 	if list := removed.inherited; list != nil {
 		list.ledgers = slices.DeleteFunc(list.ledgers, func(other *Ledger) bool { return other == removed })
 	}
-	for _, counts := range registry.workers {
-		if !counts.HasRun(uid) || slices.Contains(counts.endedRuns, uint64(uid)) {
+	for _, counts := range removed.users {
+		if !counts.hasRun(uint64(uid)) || slices.Contains(counts.endedRuns, uint64(uid)) {
 			continue
 		}
 		if counts.endedRuns = append(counts.endedRuns, uint64(uid)); len(counts.endedRuns) > pb.MaxEndedRunCount {
@@ -124,7 +147,7 @@ func (registry *Registry) OpenWorker(announcement *pb.Announcement) *WorkerCount
 	if counts == nil {
 		counts = &WorkerCounts{id: id, byRun: byRun, isOpen: true}
 		registry.workers[id] = counts
-		registry.addFirstCounts(announcement)
+		registry.addFirstCounts(counts, announcement)
 	} else {
 		registry.setOpen(counts, true)
 		registry.replaceCounts(counts, byRun)
@@ -134,10 +157,11 @@ func (registry *Registry) OpenWorker(announcement *pb.Announcement) *WorkerCount
 	return counts
 }
 
-func (registry *Registry) addFirstCounts(announcement *pb.Announcement) {
+func (registry *Registry) addFirstCounts(counts *WorkerCounts, announcement *pb.Announcement) {
 	id := announcement.GetWorkerId()
 	for uid, callCount := range announcement.GetCallCounts() {
 		if ledger := registry.ledgers[uid]; ledger != nil {
+			ledger.addUser(counts)
 			ledger.addWorkerCount(id, callCount)
 		}
 	}
@@ -161,7 +185,8 @@ func (registry *Registry) replaceCounts(counts *WorkerCounts, byRun map[uint64]i
 		}
 	}
 	for uid, callCount := range byRun {
-		if ledger := registry.ledgers[uid]; ledger != nil && !counts.HasRun(world.RunUID(uid)) {
+		if ledger := registry.ledgers[uid]; ledger != nil && !counts.hasRun(uid) {
+			ledger.addUser(counts)
 			ledger.addCalls(counts.id, callCount)
 			ledger.onCorrection()
 		}
@@ -173,7 +198,10 @@ func (registry *Registry) replaceCounts(counts *WorkerCounts, byRun map[uint64]i
 func (registry *Registry) CloseWorker(counts *WorkerCounts) { registry.setOpen(counts, false) }
 
 // RemoveWorker forgets a closed worker, which can then no longer correct the ledgers.
-func (registry *Registry) RemoveWorker(counts *WorkerCounts) { delete(registry.workers, counts.id) }
+func (registry *Registry) RemoveWorker(counts *WorkerCounts) {
+	delete(registry.workers, counts.id)
+	counts.byRun, counts.endedRuns = nil, nil
+}
 
 func (registry *Registry) setOpen(counts *WorkerCounts, isOpen bool) {
 	if counts.isOpen == isOpen {

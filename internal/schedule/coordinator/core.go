@@ -73,6 +73,8 @@ type Core struct {
 	standbyStepCount int64
 
 	runsWithHeldResults, reloadingRuns []*activeRun
+	// loadingRuns has each run whose load has begun and has no result, and may have others.
+	loadingRuns map[*activeRun]struct{}
 	// canceledResults are held results that the next Output cancels.
 	canceledResults []dispatch.Assignment
 
@@ -99,7 +101,7 @@ func New(config Config) *Core {
 		execution: config.Execution, getNeighborBuffer: config.GetNeighborBuffer,
 		shardCount: config.ShardCount, logger: config.Logger, random: rand.New(rand.NewPCG(config.Seed, 1)),
 		catalog: catalog.New(config.Runs), dispatcher: dispatch.New(config.Seed),
-		runs:         map[world.RunUID]*activeRun{},
+		runs: map[world.RunUID]*activeRun{}, loadingRuns: map[*activeRun]struct{}{},
 		valueBudgets: newValueBudgets(config.PathPolicy), pathPolicy: config.PathPolicy,
 		standbyStepCount: cmp.Or(config.StandbyStepCount, defaultStandbyStepCount),
 		requestState:     requestState{operations: map[OperationID]*operation{}},

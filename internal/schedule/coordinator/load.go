@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"time"
 
@@ -97,7 +98,7 @@ func (core *Core) startLoadAfter(run *activeRun, failureCount int) {
 		core.endLoad(run.load)
 		next.keepsHistories = run.load.keepsHistories
 	}
-	run.load = next
+	run.load, core.loadingRuns[run] = next, struct{}{}
 	run.schedule.SetFinalStep(run.getFinalStep())
 	core.compareLineages(run)
 }
@@ -175,15 +176,13 @@ func (load *load) sumProgress() *pb.Progress {
 }
 
 func (core *Core) requestMirror(run *activeRun) {
-	load, loadingCount := run.load, 0
+	load := run.load
 	if load.phase != phaseCatchingUp || load.ids == nil {
 		return
 	}
-	for _, other := range core.runs {
-		if other.load.phase < phaseLoaded {
-			loadingCount++
-		}
-	}
+	hasResult := func(other *activeRun, _ struct{}) bool { return other.load.phase >= phaseLoaded }
+	maps.DeleteFunc(core.loadingRuns, hasResult)
+	loadingCount := len(core.loadingRuns)
 	request := Operation{Kind: Load, Run: run.uid, IDs: load.ids, Mirror: MirrorConfig{
 		Spec: load.spec, ShardCount: core.shardCount, MinStep: world.Step(load.generation.GetMinStep()),
 		Generation: load.generation.GetId(), Execution: core.execution, budgets: core.valueBudgets.divide(loadingCount),

@@ -70,6 +70,7 @@ func (core *Core) activateRun(entry *pb.Run) {
 
 func (core *Core) deactivateRun(run *activeRun) {
 	delete(core.runs, run.uid)
+	delete(core.loadingRuns, run)
 	isEnded := func(other *activeRun) bool { return other == run }
 	core.reusingRuns = slices.DeleteFunc(core.reusingRuns, isEnded)
 	core.largeRuns = slices.DeleteFunc(core.largeRuns, isEnded)

@@ -112,6 +112,8 @@ type Dispatcher struct {
 	registry        *budget.Registry
 	nextRound       saveRound
 	drainingWorkers map[*worker]struct{}
+	// cacheHolders has each worker whose cachedValues may not be empty.
+	cacheHolders map[WorkerID]*worker
 	// endedWorkers has the last session of each worker of registry that has none now.
 	endedWorkers map[WorkerID]*worker
 
@@ -183,6 +185,7 @@ func NewWithControllers(seed uint64, newController admission.Factory) *Dispatche
 		random: random, lastCallID: CallID(random.Int64()), disconnectedWorkers: map[WorkerID]*worker{},
 		runsByUID: map[world.RunUID]*Run{}, registry: budget.NewRegistry(), endedWorkers: map[WorkerID]*worker{},
 		queue: runQueue{groupsByName: map[string]*group{}}, drainingWorkers: map[*worker]struct{}{},
+		cacheHolders: map[WorkerID]*worker{},
 	}
 }
 

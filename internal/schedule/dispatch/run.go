@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -127,15 +128,8 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	dispatcher.runs = append(dispatcher.runs, run)
 	run.SetModel(spec.GetModel())
 	dispatcher.runsByUID[run.uid] = run
-	var holders []*worker
-	for _, worker := range dispatcher.workers {
-		if len(worker.cachedValues) > 0 {
-			holders = append(holders, worker)
-		}
-	}
-	slices.SortFunc(holders, func(a, b *worker) int { return cmp.Compare(a.ID, b.ID) })
-	for _, holder := range holders {
-		dispatcher.adoptCachedValues(holder)
+	for _, id := range slices.Sorted(maps.Keys(dispatcher.cacheHolders)) {
+		dispatcher.adoptCachedValues(dispatcher.cacheHolders[id])
 	}
 	return run
 }

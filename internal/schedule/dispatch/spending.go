@@ -52,7 +52,7 @@ func (run *Run) recordStart(now time.Duration, started *call) {
 	run.statistics.StartedCallCount++
 	run.ready.CountStart()
 	run.ledger.ObserveStart(started.worker.ID)
-	started.worker.counts.AddCalls(run.uid, 1)
+	run.ledger.CountWorkerCalls(started.worker.counts, 1)
 	run.updateGroupSpending()
 	run.limiter.ObserveStart(now, run.callCounts.running)
 }
@@ -63,7 +63,7 @@ func (run *Run) recordCost(now time.Duration, call *call, report *pb.CallReport)
 		run.ledger.ObserveAnnouncedReport(call.worker.ID, report.MayBeBilled())
 	}
 	if !report.MayBeBilled() {
-		call.worker.counts.AddCalls(run.uid, -1)
+		run.ledger.CountWorkerCalls(call.worker.counts, -1)
 	}
 	usage := run.ledger.ObserveReport(call.worker.ID, report, now-call.startTime, call.result.Usage)
 	call.result = budget.Result{Usage: usage, Latency: report.GetModelLatency()}

@@ -106,7 +106,9 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	dispatcher.workers[id] = added
 	dispatcher.statistics.WorkerCount++
 	dispatcher.addSlots(added, slotCount)
-	dispatcher.adoptCachedValues(added)
+	if dispatcher.adoptCachedValues(added); len(added.cachedValues) > 0 {
+		dispatcher.cacheHolders[id] = added
+	}
 	for _, run := range dispatcher.runs {
 		run.inheritLimits(now, announcement.GetCallCounts())
 	}
@@ -161,14 +163,15 @@ func (run *Run) ListWorkersWithCalls() (ids []WorkerID) {
 	return ids
 }
 
-// ListUsedWorkers returns, in any order, the workers with a session that have ever had a task of the run.
+// ListUsedWorkers returns, in order, the workers with a session that may have had a task of the run.
 func (run *Run) ListUsedWorkers() (ids []WorkerID) {
-	for id, worker := range run.dispatcher.workers {
-		if worker.counts.HasRun(run.uid) {
-			ids = append(ids, id)
+	for _, id := range run.ledger.ListWorkerIDs() {
+		if run.dispatcher.workers[WorkerID(id)] != nil {
+			ids = append(ids, WorkerID(id))
 		}
 	}
-	return ids
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // RecordWarning makes a fault of a worker the latest error of each active run. It returns that
@@ -242,6 +245,7 @@ func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID) (*worke
 	dispatcher.DrainWorker(id)
 	delete(dispatcher.workers, id)
 	delete(dispatcher.drainingWorkers, ended)
+	delete(dispatcher.cacheHolders, id)
 	isMachineEmpty := dispatcher.cluster.RemoveWorker(&ended.Worker)
 	if isMachineEmpty {
 		dispatcher.timers.schedule(now+machineRetention, func() {

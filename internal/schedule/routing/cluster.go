@@ -18,11 +18,13 @@ import (
 
 // Cluster has the workers, grouped by machine, and the endpoints of all tables.
 type Cluster struct {
-	pool          sharedPool
-	workerCount   int
-	machines      map[string]*machine
-	endpoints     map[endpointKey]*Endpoint
-	tables        []*Table
+	pool        sharedPool
+	workerCount int
+	machines    map[string]*machine
+	endpoints   map[endpointKey]*Endpoint
+	tables      []*Table
+	// limitedTables has those with a Model.CallsPerEndpoint.
+	limitedTables map[*Table]struct{}
 	newController admission.Factory
 	addresses     AddressesByHost
 }
@@ -38,6 +40,7 @@ type machine struct {
 func NewCluster(newController admission.Factory) *Cluster {
 	return &Cluster{
 		machines: map[string]*machine{}, endpoints: map[endpointKey]*Endpoint{}, newController: newController,
+		limitedTables: map[*Table]struct{}{},
 	}
 }
 
@@ -103,19 +106,15 @@ func (cluster *Cluster) AddTable() *Table {
 // RemoveTable also forgets the endpoints that no other table has.
 func (cluster *Cluster) RemoveTable(removed *Table) {
 	cluster.tables = slices.DeleteFunc(cluster.tables, func(other *Table) bool { return other == removed })
+	delete(cluster.limitedTables, removed)
+	removed.countUses(-1)
 	cluster.deleteUnusedEndpoints()
 }
 
 func (cluster *Cluster) deleteUnusedEndpoints() {
-	previous := cluster.endpoints
-	cluster.endpoints = map[endpointKey]*Endpoint{}
-	for _, table := range cluster.tables {
-		for _, used := range table.routes {
-			cluster.endpoints[used.endpointKey] = used.Endpoint
-		}
-	}
-	for key, endpoint := range previous {
-		if cluster.endpoints[key] == nil {
+	for key, endpoint := range cluster.endpoints {
+		if endpoint.tableCount == 0 {
+			delete(cluster.endpoints, key)
 			endpoint.rejoinSharedPool()
 		}
 	}

@@ -48,6 +48,8 @@ type Endpoint struct {
 	// restarted before NextExtensionTime.
 	QueueHeadTime, NextExtensionTime time.Duration
 
+	// tableCount is the number of the cluster's tables that have the endpoint.
+	tableCount   int
 	awaitsLookup bool
 	controller   admission.Controller
 	// limits is the controller's latest result.

@@ -48,8 +48,8 @@ func (cluster *Cluster) applyFixedLimits() {
 		endpoint.fixedLimit = limits[key]
 		endpoint.fixedLimit.endpoints = append(endpoint.fixedLimit.endpoints, endpoint)
 	}
-	for _, table := range cluster.tables {
-		if callCount := int(table.model.GetCallsPerEndpoint()); callCount > 0 && !table.isPaused {
+	for table := range cluster.limitedTables {
+		if callCount := int(table.model.GetCallsPerEndpoint()); !table.isPaused {
 			for _, route := range table.routes {
 				route.fixedLimit.maxCallCount = min(callCount, cmp.Or(route.fixedLimit.maxCallCount, callCount))
 			}

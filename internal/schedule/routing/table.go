@@ -50,6 +50,9 @@ func (table *Table) SetModel(model *pb.Model) {
 	hasNewEndpoints := table.version == 0 || !slices.Equal(model.GetUrls(), table.model.GetUrls()) ||
 		model.GetOpenai().GetModel() != table.model.GetOpenai().GetModel()
 	table.model = model
+	if delete(table.cluster.limitedTables, table); model.GetCallsPerEndpoint() > 0 {
+		table.cluster.limitedTables[table] = struct{}{}
+	}
 	if !hasNewEndpoints && !table.HasStaleAddresses() {
 		table.cluster.applyFixedLimits()
 		return
@@ -119,9 +122,17 @@ func (table *Table) addRoutes(host *machine) {
 
 // indexRoutes follows each change of routes.
 func (table *Table) indexRoutes() {
+	table.countUses(-1)
+	defer table.countUses(1)
 	table.byEndpoint = make(map[*Endpoint]Route, len(table.routes))
 	for _, route := range table.routes {
 		table.byEndpoint[route.Endpoint] = route
+	}
+}
+
+func (table *Table) countUses(delta int) {
+	for endpoint := range table.byEndpoint {
+		endpoint.tableCount += delta
 	}
 }
 
