@@ -15,7 +15,8 @@ import (
 //  1. activeRuns has every run whose needsDecisions is true. It omits most paused runs.
 //  2. Unless such a run is in changedRuns, the queue has it if it isStartable, and deadlines has its getDeadline.
 //
-// Each method that could break one of them calls activate.
+// Each method that could break one of them calls activate. Only a run that isDeferred may break the second, until
+// the next full pass.
 
 const (
 	fullPassInterval = 100 * time.Millisecond
@@ -44,6 +45,13 @@ func (run *Run) needsDecisions() bool {
 func (run *Run) activate() {
 	if !run.isChanged {
 		run.markChanged()
+	}
+}
+
+// activateUnlessDeferred follows a success, a saved step or new progress, which are nearly all events.
+func (run *Run) activateUnlessDeferred() {
+	if !run.isDeferred {
+		run.activate()
 	}
 }
 
@@ -88,7 +96,7 @@ func (dispatcher *Dispatcher) beginPass(now time.Duration) {
 // endPass restores the invariants for changedRuns, and empties it.
 func (dispatcher *Dispatcher) endPass(now time.Duration) {
 	for _, run := range dispatcher.changedRuns {
-		run.isChanged = false
+		run.isChanged, run.isDeferred = false, run.isRunning() && run.defersScoreboardWork()
 		if run.queued.runningCount != run.callCounts.running || run.queued.position == 0 {
 			dispatcher.queue.updateRun(now, run)
 		}

@@ -172,7 +172,11 @@ func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
 	call.state = state
 	dispatcher.countCall(call, 1)
 	if call.run != nil {
-		call.run.activate()
+		if isRoutine := state == callSucceeded || previous == callSucceeded && state == callEnded; isRoutine {
+			call.run.activateUnlessDeferred()
+		} else {
+			call.run.activate()
+		}
 		call.run.ready.SetRunningCount(call.run.callCounts.running)
 	}
 

@@ -36,10 +36,12 @@ type Run struct {
 	started, paused bool
 	// These are set while the run is in Dispatcher.activeRuns and changedRuns. RemoveRun sets isChanged for good.
 	isActive, isChanged bool
-	deadline            runDeadline
-	queued              queuedRun
-	group               *group
-	priority            int32
+	// isDeferred is set if the run's routine events may wait for the next full pass.
+	isDeferred bool
+	deadline   runDeadline
+	queued     queuedRun
+	group      *group
+	priority   int32
 	// sequenceNumber is the order of AddRun.
 	sequenceNumber int
 	// calls has those whose state isHeld.
@@ -241,7 +243,7 @@ func (run *Run) Advance(agent world.AgentIndex, state world.State) {
 
 // AdvanceWithLatency is Advance for a record with that world.Record.Latency, which is 0 if unknown.
 func (run *Run) AdvanceWithLatency(agent world.AgentIndex, state world.State, latency time.Duration) {
-	run.activate()
+	run.activateUnlessDeferred()
 	if !run.isWithheld(agent) { // Only a call earns credit for extra calls.
 		run.speculation.observeStep(agent, state)
 	}

@@ -19,7 +19,9 @@ import (
 // It is then canceled, and its step is repeated with the same idempotency key. The calls
 // may still be slow steps that share a worker, so the others follow only if the first repeat overtakes them.
 const (
-	healthCheckInterval       = 100 * time.Millisecond
+	healthCheckInterval = 100 * time.Millisecond
+	// A check takes about 4 µs for each run.
+	healthCheckIntervalPerRun = 400 * time.Microsecond
 	maxHealthChecksPerLatency = 16
 	minStallDuration          = 8 * time.Second
 	// An endpoint may be this many times slower than the typical one, even before its first response.
@@ -196,7 +198,8 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 	routing.CheckIsolations(now, hasReadySteps)
 	dispatcher.preemptHungCalls(now, running)
 	dispatcher.statistics.ReportInterval = dispatcher.selectReportInterval()
-	dispatcher.nextHealthCheckTime = now + max(healthCheckInterval, lowestLatency/maxHealthChecksPerLatency)
+	dispatcher.nextHealthCheckTime = now + max(healthCheckInterval, lowestLatency/maxHealthChecksPerLatency,
+		time.Duration(len(running))*healthCheckIntervalPerRun)
 }
 
 // needsHealthCheck reports whether nextHealthCheckTime is a deadline.

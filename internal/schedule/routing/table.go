@@ -138,6 +138,9 @@ func (table *Table) countUses(delta int) {
 
 // FindRoute returns the route that leads to endpoint, which may be nil.
 func (table *Table) FindRoute(endpoint *Endpoint) (Route, bool) {
+	if len(table.routes) > 0 && table.routes[0].Endpoint == endpoint { // The map would miss the CPU caches.
+		return table.routes[0], true
+	}
 	route, ok := table.byEndpoint[endpoint]
 	return route, ok
 }
