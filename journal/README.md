@@ -59,6 +59,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [optimizations](optimizations.md): what each optimization gains by itself, and the rate against de8214a.
 - [optional-mechanisms](optional-mechanisms.md): each optimization switched off by itself, and which were deleted.
 - [peak-rate](peak-rate.md): what limited the highest rate, and the changes that recovered it.
+- [time-breakdown](time-breakdown.md): the main job at full size on nine machines, and where its time goes.
 - [crowd-inputs](crowd-inputs.md): sending long neighbor lists as references into a table.
 - [routing](routing.md): one client for leaders and relays; traffic classes and descriptor limits.
 - [discovery](discovery.md): which learned addresses get the token, and how health is counted.
