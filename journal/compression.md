@@ -38,6 +38,21 @@ had two cores and each of four workers one. The commits alternated, with windows
 leader's 130 µs include about 55 for scheduling and for sessions, which compression does not touch. Half of a follower's time is still Pebble's flush
 and compactions, with two keys for each large record.
 
+**Reads of such records are slower, which also misses a target.** With 240,000 of them and six cores a server:
+
+| | Fourth release | Now |
+| --- | --- | --- |
+| Export, s | 3.02, 2.84, 2.52 | 3.30, 3.26, 3.35 |
+| Point read over HTTP, median ms | 1.27, 1.43, 1.31 | 2.05, 1.65, 1.97 |
+
+Other changes lie between those commits. Against the one before compression, on a host that withheld CPU time, a point read took 2.05, 3.26 and 1.88 ms instead of
+1.58, 2.86 and 1.68. In those profiles, decompression took about as long as before, and stepping through the memtable appeared. The likely cause is that each
+update with a summary bypasses the write buffer, and that updates are now smaller, so a memtable has more versions of the run's progress. Buffering summaries
+should remove that, and was not tried. Failovers with large records were not timed; they read only summaries, which are unchanged.
+
+**Messages.** `BenchmarkApply` with a message in every record still takes 8.0 µs, against 4.9 before digests. A third of that is the compaction of the index and its
+digests, which each flush of a period overlaps. A faster codec for those digests changed nothing that a loaded machine could show. Fewer keys need another bucket.
+
 ## Files by the size of a run
 
 Only the 16 most recently written runs had files of their own. With more, a shared table overlapped all the history between its runs. A run now also

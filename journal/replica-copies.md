@@ -12,6 +12,18 @@ files ahead, and the receiver starts the writeback of each 2 MiB, so that no syn
 | A higher constant | It fills a 1 Gbit/s link or a basic cloud disk. |
 | A share of the measured top rate | Each measurement is a burst at that rate, and socket buffers and the page cache absorb short ones. |
 
+A follower of a shard with 240,000 records of 12.5 KB was erased beside a running town of 25 agents. Three servers of six cores shared one disk of an idle
+machine, and the commits alternated. The two changes were not measured separately.
+
+| | Fourth release | Now |
+| --- | --- | --- |
+| Store, MB | 1,257, 1,249, 1,257 | 1,356, 1,355, 1,355 |
+| Copy, MB/s | 39, 37, 42 | 345, 261, 319 |
+| From the start until the shard tolerates a failure, s | 33.0, 34.3, 30.3 | 5.5, 6.5, 5.6 |
+| The town's share of its rate meanwhile | 97.7%, 97.4%, 97.9% | 95.7%, 94.9%, 98.3% |
+
+These copies include the first second, in which the limit rises. Larger ones were not measured. At this rate a replica votes within 30 s only up to about 7 GB.
+
 At a load average of 170, one trial copied 1.35 GB in 12.1 s and verified it in 1.6 s, while a small town kept 97% of its rate. Other load raises
 the latencies too, and so holds the limit down.
 
