@@ -93,10 +93,15 @@ func (core *Core) listSavedGroups() (groups []*pb.Group) {
 }
 
 // ListGroups returns the settings and the spending of every group that a run or a request has named.
-func (core *Core) ListGroups() *pb.GroupList {
+func (core *Core) ListGroups() (*pb.GroupList, error) {
+	for run := range core.loadingRuns {
+		if run.load.phase < phaseLoaded && !run.hasTotals && core.catalog.Get(run.uid).CountCalls(nil) > 0 {
+			return nil, catalog.NewRefusal(catalog.Unavailable, "the coordinator is reading the runs' totals")
+		}
+	}
 	groups := core.dispatcher.ListGroups()
 	for _, group := range groups {
 		group.Budget = core.groups[group.GetName()].GetBudget()
 	}
-	return &pb.GroupList{Groups: groups}
+	return &pb.GroupList{Groups: groups}, nil
 }

@@ -114,6 +114,8 @@ func (core *Core) compareLineages(run *activeRun) {
 				progress.GetInputs().GetCount() != feeds[shard].progress.GetInputs().GetCount()
 			feeds[shard].progress = progress
 		}
+		run.schedule.SetProgress(run.load.sumProgress()) // Its group needs the totals even if the load fails.
+		run.hasTotals = true
 		switch found := CheckLineages(run.description.GetSpec(), shards); {
 		case found == nil:
 			core.readIDs(run)

@@ -20,6 +20,8 @@ type activeRun struct {
 	load        *load
 	// loadCallbacks wait until the load has a result or the run ends.
 	loadCallbacks []func()
+	// hasTotals is set once the dispatcher has the usage of the saved steps.
+	hasTotals bool
 	// barriers have not completed. Only the last may be unsent.
 	barriers []*barrier
 	// reuse is nil unless the run is in Core.reusingRuns.

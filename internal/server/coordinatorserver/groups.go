@@ -30,6 +30,6 @@ func (service *Service) SetGroup(ctx context.Context, request *pb.SetGroupReques
 // ListGroups returns the settings and the spending of every group.
 func (service *Service) ListGroups(ctx context.Context, _ *emptypb.Empty) (*pb.GroupList, error) {
 	return inspectCore(ctx, service, func(core *coordinator.Core, _ time.Duration) (*pb.GroupList, error) {
-		return core.ListGroups(), nil
+		return core.ListGroups()
 	})
 }
