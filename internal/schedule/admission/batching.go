@@ -35,6 +35,8 @@ type batchLimit struct {
 	endpointCount float64
 	// uncachedCount counts the successes since the latest one with evidence of a cache.
 	uncachedCount float64
+	// evidenceCount is a cumulative sum of the successes with such evidence, beyond one in batchMemory.
+	evidenceCount float64
 	// window is 0 without a cache. probedKnee is the knee at the latest probe, or half of a higher one since.
 	window, probedKnee float64
 	isProbing          bool
@@ -113,7 +115,12 @@ func (limit *batchLimit) observeCache(end *End, hasQueue bool) {
 	isSlowed := hasQueue || limit.isProbing ||
 		limit.window > 0 && limit.recent.logTime.Value > limit.logBaseTime-math.Log(probeLoad)
 	hasCache := end.HasPrefixCache || end.HasCachedTokens || end.MayHavePrefixCache && isSlowed
+	if limit.evidenceCount = max(0, limit.evidenceCount-1.0/batchMemory); hasCache {
+		limit.evidenceCount = min(limit.evidenceCount+1, float64(end.RunningCount))
+	}
 	switch {
+	case limit.window == 0 && limit.evidenceCount*batchMemory*batchRoundSize < float64(end.RunningCount):
+		// Among hundreds of runs, a few find a cache by chance.
 	case limit.window == 0 && end.ExcludesEviction && end.RunningCount < InitialWindow:
 		// Probes would gain nothing, and would cost a small town a large part of its run.
 	case hasCache && limit.window == 0:
