@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -44,8 +46,23 @@ func startCluster(t *testing.T, config localcluster.Config) *cluster {
 	config.Directory = cmp.Or(config.Directory, t.TempDir())
 	started, err := localcluster.Start(t.Context(), config)
 	require.NoError(t, err)
-	t.Cleanup(started.Kill)
+	t.Cleanup(func() {
+		started.Kill()
+		require.Empty(t, listSurvivedPanics(config.Directory))
+	})
 	return &cluster{Cluster: started}
+}
+
+var survivedPanicPattern = regexp.MustCompile(`has panicked.*`)
+
+// listSurvivedPanics searches the logs of the clusters whose directories match pattern.
+func listSurvivedPanics(pattern string) (lines []string) {
+	paths, _ := filepath.Glob(filepath.Join(pattern, "logs", "*.log"))
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		lines = append(lines, survivedPanicPattern.FindAllString(string(content), -1)...)
+	}
+	return lines
 }
 
 // getSharedCluster returns a cluster for tests that stop no process and need few slots. With -short, as under the race

@@ -41,6 +41,10 @@ func TestMain(m *testing.M) {
 		fmt.Printf("FAIL: data race in a child process:\n%s", report)
 		exitStatus = 1
 	}
+	for _, line := range listSurvivedPanics(filepath.Join(sharedDirectory, "cluster*")) {
+		fmt.Println("panic: a server of a shared cluster", line)
+		exitStatus = 1
+	}
 	os.RemoveAll(sharedDirectory)
 	os.Exit(exitStatus)
 }

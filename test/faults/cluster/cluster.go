@@ -302,7 +302,8 @@ func (cluster *Cluster) RequireAllRunning() {
 	}
 }
 
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,20}`)
+// crashPattern includes the panics that a server survives.
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,20}|has panicked.*`)
 
 func (cluster *Cluster) stopProcesses() {
 	for _, process := range cluster.processes {
