@@ -78,13 +78,13 @@ alerts:
 llama:
 	directory=$$(tools/llama/install) && OUTSTEP_LLAMA=$$directory go test ./test/e2e -run LlamaServer -count 1 -v
 
-# A case is up to six servers with their workers and proxies, and gets two cores.
-# The matrix takes about 13 minutes on 32 cores. The timeout leaves room for builds and slow disks.
+# A case is up to six servers with their workers and proxies, and gets a little over two cores.
+# The matrix takes about 19 minutes on 32 cores. The timeout leaves room for builds and slow disks.
 # Without a package argument, go test prints each failure at once.
 # TestSelectedFaults belongs to "make test-long". Its cases would run before the matrix, on a few cores.
 faults:
 	OUTSTEP_FAULTS=full go test -C test/faults -count 1 -skip TestSelectedFaults \
-		-timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
+		-timeout $$((60 + 360 / $$(nproc)))m -parallel $$(((7 * $$(nproc) + 15) / 16))
 
 # With OUTSTEP_FAULTS_BINARIES, "make faults" then builds nothing.
 fault-binaries:

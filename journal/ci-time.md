@@ -82,6 +82,13 @@ CPU-seconds of each package, at a load average of 100 to 190:
 - The longest packages of the ordinary run started last, because `./...` lists `test/` after `internal/`.
 - A run prints a `NOTICE` for a fault case that uses two thirds of a limit, for a required event that fewer than six seeds reach, and for a stale hint.
 
+**Measured** in one run, beside some other work and with up to 28% of the cores' time taken by the host. The builds and the memory benchmark ended after 175 s, and the tests in real time
+passed after 731 s: 2,790 CPU-seconds in the ordinary build and 7,620 under the race detector. The matrix then used every core, so the idle steps made almost no progress beside it.
+The run's CPU time alone is about 30 minutes of 32 cores, so no schedule reaches 25.
+
+One case failed by 4 ms, `idle_random_overlapping_with_hung_disks`. Its round ends just after a restart beside an erased disk, where a voter must wait 1.5 s, and its bound is 2 s.
+So the matrix now begins after all other steps, with 14 cases at a time instead of 16.
+
 **Rejected.**
 
 - Longer timeouts and repeated reads under the race detector only. They would have hidden both faults of the product.
