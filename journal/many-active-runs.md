@@ -30,3 +30,55 @@ With every scan gone, `BenchmarkManyRuns` still took 24.4 µs a step for 1,000 r
 its own message; 127 µs before, on a loaded machine). The profile is flat, and its time is in cache misses. A step touches its run three times, at its start, report and save, and each
 time about 25 cache lines: the run, its ledger, queue, routes, breakers and scoreboard. A thousand runs at 50 steps a second each find all of those evicted. The floor of
 about 1 µs holds only for steps that come in batches of one run, which hardware and software can prefetch. So all later changes aim at fewer and longer visits.
+
+## Results
+
+**64,000 agents at zero latency**, with `test/sweep/local` on an idle 32-core machine: three servers of 3 cores, 8 workers of 1,024 slots, windows of 7 s, records unchecked.
+
+| Build | One run, steps/s | 256 runs, steps/s | Ratio |
+| --- | --- | --- | --- |
+| Before | 74,518, 84,313, 88,529 | 46,137, 39,301, 51,423 | 47% to 62% |
+| Shared accounts, heaps, barriers and bursts | 79,073 | 61,619 | 78% |
+
+One run kept the loop only 65% to 74% busy there, so the ratio flatters both builds. For each step, the loop took 7.7 to 9.4 µs with one run, and with 256 runs
+19 to 25 µs before and 16 µs after. The changes were not timed one by one.
+
+**1,000 uneven runs in 50 groups** on separate machines: three 8-core servers, 3 shards, 4,000 workers of 13 slots, and calls of a second. That build lacked the last row
+of the table above, and the cheaper submissions.
+
+| Setting | Calls/s of 52,000 | Notes |
+| --- | --- | --- |
+| The previous release | 15,500 | Runs of 200 agents |
+| Defaults | 12,027 | All 4.6 million records were right. Admission control limited the shared endpoint to 900 to 2,500 calls, although it has no limit. |
+| `calls_per_endpoint: 100000` | 28,848 | The loop was 99% busy, and its server used 4.2 cores. Groups were within 1.5% of their shares. `status` took 368 ms at p99, and 1,000 submissions 22 s. No session ended. |
+
+In the last row the loop took about 30 µs a step:
+
+| Part | µs a step |
+| --- | --- |
+| Reports | 6 |
+| Saved steps, and sums of progress | 6 |
+| Choosing and starting calls | 4.5 |
+| Scoreboards' checks and ready queues | 3.5 |
+| Other visits of runs, and health checks | 4.5 |
+| Inputs, ledgers and outboxes | 3.5 |
+| Status requests and the rest | 2 |
+
+Pausing 500 runs, 100 submissions a second, a failover and 10,000 stored runs were not measured at that load.
+
+## Several loops are needed
+
+50,000 calls/s at 60% of a core allow 12 µs a step. The deferred visits can remove at most about 4 of the 30. Moving the feeds and scoreboards to other goroutines would
+remove about 8 more, and would add a queue to each dependent step. Reports, starts and outboxes alone take 14 µs, and they need the shared state. So that move was not built.
+
+The leader's server had almost four idle cores, and the followers five each. Three or four loops would therefore fit, even in one process, and each would keep fewer runs in its caches.
+The simplest division that keeps every promise exact:
+
+- Each loop is a whole `Core` with its own groups and workers. Budgets, priorities, barriers and ledgers are then local, and all cores can share the log of shard 0 and its failover. The
+  roster needs one worker list for each.
+- An allocator moves whole workers between the cores every few seconds, by the groups' weights and `DemandedSlotCount`. A move is a drain and a new session. With 4,000 workers, that is fine enough for
+  weights within 5%. Below some 10,000 calls/s there is one core, as today.
+- Endpoints are the hard part: `calls_per_endpoint` must be divided among the cores like slots, and each would learn the capacity of a shared model server by itself, as separate clusters do.
+- One group can then use only one loop, unless its budget is divided too. A fork needs its origin's entry, but not its core.
+
+Still growing with runs times machines: a loopback URL gives each run a route for each machine.
