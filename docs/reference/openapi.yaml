@@ -873,11 +873,13 @@ components:
       required: [role]
       properties:
         role: &role {type: string, enum: [read, input, write]}
+        group: &group {type: string, description: "Unless empty, the token covers only the runs of this group"}
     Token:
       type: object
       properties:
         id: {type: string}
         role: *role
+        group: *group
         create_time: {type: string, format: date-time}
         token: {type: string, description: Empty except in the response that creates it}
     TokenList:

@@ -33,7 +33,7 @@ func newScenarioSubmitter(address string, security transport.Security) httpapi.S
 		if err != nil {
 			return nil, err
 		}
-		submitted, err := submitScenarioRequest(ctx, server, request)
+		submitted, err := submitScenarioRequest(client.WithGroup(ctx, request.CallerGroup), server, request)
 		if errors.As(err, &inputError{}) {
 			err = &api.Error{Code: api.CodeInvalidArgument, Message: err.Error()}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"outstep/internal/rpc/api"
+	"outstep/internal/world/settings"
 )
 
 func init() { registerCommand(newTokenCommand) }
@@ -27,12 +28,16 @@ func newTokenCommand() *cobra.Command {
 
 func newTokenCreateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "create --role read|input|write", Short: "Print a new token, which cannot be shown again",
+		Use: "create --role read|input|write [--group NAME]", Short: "Print a new token, which cannot be shown again",
 		Args: cobra.NoArgs,
 	}
 	var request api.TokenRequest
 	command.Flags().StringVar(&request.Role, "role", "",
-		"the `ROLE`: read, input (which permits no more yet), or write, which also submits and controls runs")
+		"the `ROLE`: read; input, which also sends inputs; or write, which also submits and controls runs")
+	command.Flags().Func("group", "limit the token to the runs of the group `NAME`", func(name string) error {
+		request.Group = name
+		return settings.ValidateGroupName(name) // An empty variable must not give a token for all runs.
+	})
 	requireFlags(command, "role")
 	return bindClusterOrDirectory(command, func(ctx context.Context, opened connection) error {
 		token, err := opened.CreateToken(ctx, request)
@@ -44,7 +49,7 @@ func newTokenCreateCommand() *cobra.Command {
 }
 
 func newTokenListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the ids and roles of the tokens", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List the ids, roles and groups of the tokens", Args: cobra.NoArgs}
 	asJSON := addJSONFlag(command)
 	return bindClusterOrDirectory(command, func(ctx context.Context, opened connection) error {
 		list, err := opened.ListTokens(ctx)
@@ -54,9 +59,10 @@ func newTokenListCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(command.OutOrStdout(), list)
 		}
-		rows := [][]string{{"ID", "ROLE", "CREATED"}}
+		rows := [][]string{{"ID", "ROLE", "GROUP", "CREATED"}}
 		for _, token := range list.Tokens {
-			rows = append(rows, []string{token.ID, token.Role, token.CreateTime.Format(time.RFC3339)})
+			group := cmp.Or(token.Group, "(all)")
+			rows = append(rows, []string{token.ID, token.Role, group, token.CreateTime.Format(time.RFC3339)})
 		}
 		return printTable(command.OutOrStdout(), rows)
 	})

@@ -291,7 +291,9 @@ type RestoreRequest struct {
 	// The payload of the file's next frame: a compressed BackupBlock.
 	Payload []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// First message only.
-	Condition     *ControlCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
+	Condition *ControlCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
+	// First message only. As in SubmitRequest.
+	CallerGroup   string `protobuf:"bytes,110,opt,name=caller_group,json=callerGroup,proto3" json:"caller_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *RestoreRequest) GetCondition() *ControlCondition {
 	return nil
 }
 
+func (x *RestoreRequest) GetCallerGroup() string {
+	if x != nil {
+		return x.CallerGroup
+	}
+	return ""
+}
+
 var File_outstep_v1_backup_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_backup_proto_rawDesc = "" +
@@ -373,13 +382,14 @@ const file_outstep_v1_backup_proto_rawDesc = "" +
 	"\bmin_step\x18\x02 \x01(\x05R\aminStep\"d\n" +
 	"\rBackupTrailer\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x120\n" +
-	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"\x99\x01\n" +
+	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"\xbc\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x02 \x01(\x06R\trestoreId\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12:\n" +
-	"\tcondition\x18\x04 \x01(\v2\x1c.outstep.v1.ControlConditionR\tconditionB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\tcondition\x18\x04 \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\x12!\n" +
+	"\fcaller_group\x18n \x01(\tR\vcallerGroupB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_backup_proto_rawDescOnce sync.Once

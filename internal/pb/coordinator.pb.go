@@ -95,6 +95,8 @@ type SubmitRequest struct {
 	MustBeNew bool `protobuf:"varint,60,opt,name=must_be_new,json=mustBeNew,proto3" json:"must_be_new,omitempty"`
 	// spec.model.urls names stubs that the command has started, so a change of them is not reported.
 	HasGeneratedUrls bool `protobuf:"varint,61,opt,name=has_generated_urls,json=hasGeneratedUrls,proto3" json:"has_generated_urls,omitempty"`
+	// The group of the caller's token, or empty. The server that receives the HTTP request sets it.
+	CallerGroup string `protobuf:"bytes,110,opt,name=caller_group,json=callerGroup,proto3" json:"caller_group,omitempty"`
 	// Over the whole stream: spec.agent_count agents in id order.
 	Agents []*InitialAgent `protobuf:"bytes,4,rep,name=agents,proto3" json:"agents,omitempty"`
 	// After the last agent, the undelivered messages of a fork's origin, by recipient and then in the order of an inbox.
@@ -187,6 +189,13 @@ func (x *SubmitRequest) GetHasGeneratedUrls() bool {
 		return x.HasGeneratedUrls
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetCallerGroup() string {
+	if x != nil {
+		return x.CallerGroup
+	}
+	return ""
 }
 
 func (x *SubmitRequest) GetAgents() []*InitialAgent {
@@ -1736,7 +1745,7 @@ var File_outstep_v1_coordinator_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/coordinator.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\x99\x04\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xbc\x04\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
@@ -1744,7 +1753,8 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x12$\n" +
 	"\x0eis_budget_only\x18\b \x01(\bR\fisBudgetOnly\x12\x1e\n" +
 	"\vmust_be_new\x18< \x01(\bR\tmustBeNew\x12,\n" +
-	"\x12has_generated_urls\x18= \x01(\bR\x10hasGeneratedUrls\x120\n" +
+	"\x12has_generated_urls\x18= \x01(\bR\x10hasGeneratedUrls\x12!\n" +
+	"\fcaller_group\x18n \x01(\tR\vcallerGroup\x120\n" +
 	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\x12>\n" +
 	"\x10carried_messages\x18\x06 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\x12#\n" +
 	"\rinherited_ids\x18> \x03(\tR\finheritedIds\x12:\n" +

@@ -8,6 +8,11 @@ const DefaultGroup = "default"
 // GetGroupName never returns "".
 func (spec *RunSpec) GetGroupName() string { return cmp.Or(spec.GetGroup(), DefaultGroup) }
 
+// IsVisibleToGroup reports whether a token with group covers the run. One without a group covers all.
+func (run *Run) IsVisibleToGroup(group string) bool {
+	return group == "" || run.GetSpec().GetGroupName() == group
+}
+
 // ComputeGroupUsage returns what the run counts against the budgets of its group. progress is nil once it has ended.
 func (run *Run) ComputeGroupUsage(progress *Progress) map[string]float64 {
 	usage := map[string]float64{}

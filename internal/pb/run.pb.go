@@ -505,7 +505,9 @@ type ControlCondition struct {
 	// If set, the request fails with ABORTED unless this is the current ControlVersion of the run's name.
 	Version *uint64 `protobuf:"fixed64,1,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	// Unless 0, it identifies the attempts of one request, which take effect at most once.
-	RequestId     uint64 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Unless empty, a new run, its reused origin and an existing run of its name must all be in this group.
+	Group         string `protobuf:"bytes,110,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (x *ControlCondition) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *ControlCondition) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 // Reruns is what the model calls of verification count against the run's budgets.
@@ -2094,11 +2103,12 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a=\n" +
 	"\x0fFinalUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\\\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"r\n" +
 	"\x10ControlCondition\x12\x1d\n" +
 	"\aversion\x18\x01 \x01(\x06H\x00R\aversion\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x06R\trequestIdB\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestId\x12\x14\n" +
+	"\x05group\x18n \x01(\tR\x05groupB\n" +
 	"\n" +
 	"\b_version\"\x9b\x02\n" +
 	"\x06Reruns\x123\n" +

@@ -87,8 +87,10 @@ type Token struct {
 	Hash               []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Role               Role   `protobuf:"varint,3,opt,name=role,proto3,enum=outstep.v1.Role" json:"role,omitempty"`
 	CreatedUnixSeconds int64  `protobuf:"varint,4,opt,name=created_unix_seconds,json=createdUnixSeconds,proto3" json:"created_unix_seconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Unless empty, the token covers only the runs of this group.
+	Group         string `protobuf:"bytes,110,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -147,6 +149,13 @@ func (x *Token) GetCreatedUnixSeconds() int64 {
 		return x.CreatedUnixSeconds
 	}
 	return 0
+}
+
+func (x *Token) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 // TokenList is in id order.
@@ -208,12 +217,13 @@ var File_outstep_v1_token_proto protoreflect.FileDescriptor
 const file_outstep_v1_token_proto_rawDesc = "" +
 	"\n" +
 	"\x16outstep/v1/token.proto\x12\n" +
-	"outstep.v1\"\x83\x01\n" +
+	"outstep.v1\"\x99\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12$\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x10.outstep.v1.RoleR\x04role\x120\n" +
-	"\x14created_unix_seconds\x18\x04 \x01(\x03R\x12createdUnixSeconds\"W\n" +
+	"\x14created_unix_seconds\x18\x04 \x01(\x03R\x12createdUnixSeconds\x12\x14\n" +
+	"\x05group\x18n \x01(\tR\x05group\"W\n" +
 	"\tTokenList\x12)\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x11.outstep.v1.TokenR\x06tokens\x12\x1f\n" +
 	"\vrevoked_ids\x18\x02 \x03(\x06R\n" +

@@ -205,6 +205,9 @@ func (client *Client) sendAttempt(
 		return permanentError{err}
 	}
 	httpRequest.Header.Set(api.VersionHeader, api.Version)
+	if group, _ := ctx.Value(groupKey{}).(string); group != "" {
+		httpRequest.Header.Set(api.GroupHeader, group)
+	}
 	httpRequest.Header.Set("Prefer", "processing") // asks for the interim responses
 	if authorization := client.security.GetAuthorization(); authorization != "" {
 		httpRequest.Header.Set("Authorization", authorization)
@@ -230,8 +233,8 @@ func (client *Client) sendAttempt(
 		return err
 	}
 	defer response.Body.Close()
+	request.responseHeader = response.Header
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNoContent {
-		request.responseHeader = response.Header
 		return request.readBody(timedReader{response.Body, timer})
 	}
 	if response.StatusCode == http.StatusServiceUnavailable && response.Header.Get(api.UpgradingHeader) != "" {

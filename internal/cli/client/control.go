@@ -67,11 +67,14 @@ func (client *Client) fetchControlVersion(
 	ctx context.Context, server, runID string, inactivityTimeout time.Duration,
 ) (uint64, error) {
 	var response api.ControlVersion
-	err := client.sendAttempt(ctx, server, &request{
+	read := &request{
 		path:     "/v1/runs/" + url.PathEscape(runID) + "/control-version",
 		readBody: func(body io.Reader) error { return json.UnmarshalRead(body, &response) },
-	}, inactivityTimeout)
-	if HasCode(err, api.CodeNotFound) { // The route is missing, which says nothing about the run.
+	}
+	err := client.sendAttempt(ctx, server, read, inactivityTimeout)
+	if HasCode(err, api.CodeNotFound) && read.responseHeader.Get(api.VersionHeader) != "" {
+		return 0, nil // The run is of another group, which the response to the request itself will say.
+	} else if HasCode(err, api.CodeNotFound) { // The route is missing, which says nothing about the run.
 		err = permanentError{fmt.Errorf("server %s has an older release than this command", server)}
 	}
 	return response.Version, err

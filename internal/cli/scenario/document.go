@@ -143,10 +143,7 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		Radius: document.Radius, MaxSpeed: document.MaxSpeed, Metric: metric,
 		MaxSkew: document.MaxSkew, MaxNeighbors: document.MaxNeighbors, Model: model, Params: document.Params,
 		Lookahead: document.Lookahead, CounterNames: slices.Sorted(slices.Values(document.CounterNames)),
-		Labels: document.Labels, MaxAgents: document.MaxAgents, Priority: document.Priority,
-	}
-	if document.Group != pb.DefaultGroup { // Both spellings must give equal specs.
-		spec.Group = document.Group
+		Labels: document.Labels, MaxAgents: document.MaxAgents, Priority: document.Priority, Group: document.Group,
 	}
 	if document.MinStepDuration != 0 {
 		spec.MinStepDuration = durationpb.New(document.MinStepDuration)

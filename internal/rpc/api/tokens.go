@@ -8,16 +8,22 @@ import (
 	"time"
 )
 
+// GroupHeader limits a request with the cluster's own token to one group, as if the token had it.
+const GroupHeader = "Outstep-Group"
+
 // TokenRequest is the body of POST /v1/tokens.
 type TokenRequest struct {
 	// Role is read, input or write.
 	Role string `json:"role"`
+	// Group, unless empty, limits the token to the runs of that group.
+	Group string `json:"group"`
 }
 
 // Token describes an access token.
 type Token struct {
 	ID         string    `json:"id"`
 	Role       string    `json:"role"`
+	Group      string    `json:"group"`
 	CreateTime time.Time `json:"create_time"`
 	// Text is empty except in the response that creates the token.
 	Text string `json:"token"`

@@ -85,6 +85,8 @@ const (
 	Unavailable
 	// VersionConflict means that the request's control version is no longer current.
 	VersionConflict
+	// Forbidden means that the request concerns another group than its caller's.
+	Forbidden
 	// InvalidArgument means that the request contradicts an earlier one.
 	InvalidArgument
 )

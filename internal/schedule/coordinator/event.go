@@ -72,7 +72,7 @@ type (
 	PutRequested struct {
 		Request RequestID
 		Entry   *pb.Run
-		// Condition applies only if Entry becomes visible. In every event it may be nil.
+		// Condition applies only if Entry becomes visible, except for its group. In every event it may be nil.
 		Condition *pb.ControlCondition
 	}
 	// SubmissionEnded removes the run if it is still staging.

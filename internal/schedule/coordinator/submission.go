@@ -14,6 +14,10 @@ import (
 
 func (event PutRequested) applyTo(core *Core) {
 	entry := proto.CloneOf(event.Entry)
+	if err := core.catalog.CheckGroup(entry, event.Condition.GetGroup()); err != nil {
+		core.sendReply(Reply{Request: event.Request, Err: err})
+		return
+	}
 	existing := core.catalog.FindVisible(entry.GetName())
 	if existing == nil && entry.IsVisible() {
 		if core.isRequestOfDeletedRun(entry.GetName(), event.Condition.GetRequestId()) {

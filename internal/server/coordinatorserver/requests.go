@@ -22,6 +22,7 @@ var refusalCodes = map[catalog.RefusalKind]codes.Code{
 	catalog.WrongState:      codes.FailedPrecondition,
 	catalog.Unavailable:     codes.Unavailable,
 	catalog.VersionConflict: codes.Aborted,
+	catalog.Forbidden:       codes.PermissionDenied,
 	catalog.InvalidArgument: codes.InvalidArgument,
 }
 

@@ -34,10 +34,15 @@ type caller struct {
 	role pb.Role
 	// tokenID is that of an access token, unless role is ROLE_CLUSTER.
 	tokenID uint64
-	err     error
+	// group, unless empty, is the only one whose runs exist for the caller.
+	group string
+	err   error
 }
 
 type callerKey struct{}
+
+// getCallerGroup takes the context of a request that has been routed.
+func getCallerGroup(ctx context.Context) string { return ctx.Value(callerKey{}).(caller).group }
 
 // Authenticate reports whether request has a valid token. The returned request spares the handler a second check.
 func (authenticator Authenticator) Authenticate(request *http.Request) (*http.Request, bool) {
@@ -54,7 +59,7 @@ func (authenticator Authenticator) findCaller(request *http.Request) caller {
 	hasClusterSignature := func(token string) bool { return hasSignature([]byte(token)) }
 	if authenticator.Security.IsAuthorized(authorization) ||
 		slices.ContainsFunc(authenticator.Security.ListTokens(), hasClusterSignature) {
-		return caller{role: pb.Role_ROLE_CLUSTER}
+		return caller{role: pb.Role_ROLE_CLUSTER, group: request.Header.Get(api.GroupHeader)}
 	}
 	idText, isValid := signedID, hasSignature
 	if scheme, text, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
@@ -73,7 +78,7 @@ func (authenticator Authenticator) findCaller(request *http.Request) caller {
 	if !isValid(token.GetHash()) {
 		return caller{err: errUnauthenticated}
 	}
-	return caller{role: token.GetRole(), tokenID: id}
+	return caller{role: token.GetRole(), tokenID: id, group: token.GetGroup()}
 }
 
 func (authenticator Authenticator) findToken(ctx context.Context, id uint64) (*pb.Token, error) {

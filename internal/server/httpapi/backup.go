@@ -29,7 +29,7 @@ func (handler *handler) serveBackup(writer http.ResponseWriter, request *http.Re
 }
 
 func (handler *handler) serveRestore(writer http.ResponseWriter, request *http.Request) (err error) {
-	first := &pb.RestoreRequest{Name: request.PathValue("run")}
+	first := &pb.RestoreRequest{Name: request.PathValue("run"), CallerGroup: getCallerGroup(request.Context())}
 	first.RestoreId, err = parseUnsignedParameter(request, "restore_id")
 	if err == nil {
 		first.Condition, err = parseCondition(request)

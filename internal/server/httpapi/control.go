@@ -28,6 +28,12 @@ func (handler *handler) serveControlVersion(writer http.ResponseWriter, request 
 	if err := settings.ValidateRunName(request.PathValue("run")); err != nil {
 		return newError(api.CodeInvalidArgument, "%v", err)
 	}
+	if getCallerGroup(request.Context()) != "" { // A name without a run has a version too.
+		_, isForeign, err := handler.getVisibleRun(request.Context(), request.PathValue("run"))
+		if isForeign || err != nil && status.Code(err) != codes.NotFound {
+			return err
+		}
+	}
 	version, err := handler.getControlVersion(request.Context(), request.PathValue("run"))
 	if err != nil {
 		return err

@@ -48,6 +48,9 @@ func (handler *handler) serveGroupList(writer http.ResponseWriter, request *http
 	}
 	var response api.GroupList
 	for _, group := range list.GetGroups() {
+		if own := getCallerGroup(request.Context()); own != "" && own != group.GetName() {
+			continue
+		}
 		response.Groups = append(response.Groups, api.Group{
 			Name: group.GetName(), Weight: group.GetWeight(), Budget: group.GetBudget(), Usage: group.GetUsage(),
 			RunningCallCount: int(group.GetRunningCallCount()),

@@ -3,6 +3,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
@@ -177,6 +178,7 @@ func (handler *handler) routeRequest(writer http.ResponseWriter, request *http.R
 			if err := route.checkParameters(request); err != nil {
 				return err
 			}
+			request = request.WithContext(context.WithValue(request.Context(), callerKey{}, sender))
 			if sender.role != pb.Role_ROLE_CLUSTER && !isProbe {
 				return handler.serveUntilRevoked(writer, request, sender.tokenID, route.serve)
 			}

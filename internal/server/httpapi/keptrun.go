@@ -13,12 +13,12 @@ import (
 )
 
 // findRun returns the visible run with name. For a deletion it also resolves a result of RunUID.FormatKeptID, unless
-// that run is listed again because its newer data directories have returned.
+// that run is listed again because its newer data directories have returned. Such a run has no known group.
 func (handler *handler) findRun(request *http.Request, name string) (*pb.Run, error) {
-	run, notFound := handler.Cluster.GetRun(request.Context(), name)
+	run, _, notFound := handler.getVisibleRun(request.Context(), name)
 	uid, isKeptID := world.ParseKeptID(name)
 	isDeletion := request.Method == http.MethodPost && strings.HasSuffix(request.URL.Path, "/delete")
-	if status.Code(notFound) != codes.NotFound || !isKeptID || !isDeletion {
+	if status.Code(notFound) != codes.NotFound || !isKeptID || !isDeletion || getCallerGroup(request.Context()) != "" {
 		return run, notFound
 	}
 	runs, err := handler.Cluster.ListRuns(request.Context())

@@ -50,7 +50,7 @@ func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.R
 func (handler *handler) registerRunMetrics(ctx context.Context, registry *prometheus.Registry) error {
 	ctx, cancel := context.WithTimeout(ctx, runMetricsTimeout)
 	defer cancel()
-	entries, err := handler.Cluster.ListRuns(ctx)
+	entries, err := handler.listVisibleRuns(ctx)
 	if err != nil {
 		return err
 	}

@@ -69,6 +69,8 @@ func convertError(err error) *api.Error {
 		converted.Code = api.CodeInvalidArgument
 	case codes.NotFound:
 		converted.Code = api.CodeNotFound
+	case codes.PermissionDenied:
+		converted.Code = api.CodeForbidden
 	case codes.FailedPrecondition:
 		converted.Code = api.CodeInvalidState
 	}

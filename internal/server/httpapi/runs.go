@@ -118,6 +118,7 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 		err = runWithInterimResponses(writer, request, isAdvancing, func() error {
 			err := forwardFrames(http.NewResponseController(writer), request, func(frame *pb.SubmitRequest) error {
 				frameCount.Add(1)
+				frame.CallerGroup = getCallerGroup(ctx)
 				return stream.Send(frame)
 			})
 			if err == nil && transport.HasClientDisconnected(ctx) {

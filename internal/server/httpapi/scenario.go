@@ -22,6 +22,8 @@ type ScenarioRequest struct {
 	RunID                       string
 	Content                     []byte
 	AllowModelChange, MustBeNew bool
+	// CallerGroup is the group of the request's token, or empty.
+	CallerGroup string
 }
 
 // Scenarios up to this size are limited by their number, and the larger ones by their total size. So no small one waits
@@ -42,7 +44,7 @@ func hasJSONBody(request *http.Request) bool {
 
 // serveScenario answers with the run's status.
 func (handler *handler) serveScenario(writer http.ResponseWriter, request *http.Request) (err error) {
-	submitted := ScenarioRequest{RunID: request.PathValue("run")}
+	submitted := ScenarioRequest{RunID: request.PathValue("run"), CallerGroup: getCallerGroup(request.Context())}
 	if submitted.AllowModelChange, err = parseBoolParameter(request, "allow_model_change"); err != nil {
 		return err
 	}
@@ -95,7 +97,7 @@ func (handler *handler) submitScenario(
 	if err != nil {
 		return err
 	}
-	run, err := handler.Cluster.GetRun(ctx, result.ID)
+	run, _, err := handler.getVisibleRun(ctx, result.ID)
 	if err != nil {
 		return err
 	}

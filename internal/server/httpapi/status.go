@@ -229,7 +229,7 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 }
 
 func (handler *handler) serveRunList(writer http.ResponseWriter, request *http.Request) error {
-	runs, err := handler.Cluster.ListRuns(request.Context())
+	runs, err := handler.listVisibleRuns(request.Context())
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
+	"outstep/internal/world/settings"
 )
 
 // maxTokenCount bounds the list that each server reads once a second while such tokens are in use.
@@ -20,7 +21,7 @@ var roleNames = map[pb.Role]string{
 
 func convertToken(token *pb.Token) api.Token {
 	return api.Token{
-		ID: api.FormatTokenID(token.GetId()), Role: roleNames[token.GetRole()],
+		ID: api.FormatTokenID(token.GetId()), Role: roleNames[token.GetRole()], Group: token.GetGroup(),
 		CreateTime: time.Unix(token.GetCreatedUnixSeconds(), 0).UTC(),
 	}
 }
@@ -31,7 +32,7 @@ func (handler *handler) serveTokenCreation(writer http.ResponseWriter, request *
 	if err := readJSONBody(writer, request, &body); err != nil {
 		return err
 	}
-	token := &pb.Token{Id: rand.Uint64(), CreatedUnixSeconds: time.Now().Unix()}
+	token := &pb.Token{Id: rand.Uint64(), CreatedUnixSeconds: time.Now().Unix(), Group: body.Group}
 	for role, name := range roleNames {
 		if name == body.Role {
 			token.Role = role
@@ -39,6 +40,9 @@ func (handler *handler) serveTokenCreation(writer http.ResponseWriter, request *
 	}
 	if token.GetRole() == pb.Role_ROLE_NONE {
 		return newError(api.CodeInvalidArgument, "role must be read, input or write, got %.50q", body.Role)
+	}
+	if err := settings.ValidateGroupName(body.Group); err != nil && body.Group != "" {
+		return newError(api.CodeInvalidArgument, "%v", err)
 	}
 	if handler.Security.Token == "" {
 		return newError(api.CodeInvalidArgument,

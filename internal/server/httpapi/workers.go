@@ -17,11 +17,15 @@ func (handler *handler) serveWorkers(writer http.ResponseWriter, request *http.R
 	}
 	var result api.WorkerList
 	for _, worker := range list.GetWorkers() {
+		lastError := worker.GetLastError()
+		if getCallerGroup(request.Context()) != "" {
+			lastError = "" // It may quote a response of any run.
+		}
 		result.Workers = append(result.Workers, api.Worker{
 			Name: worker.GetName(), Release: worker.GetRelease(), IsDraining: worker.GetIsDraining(),
 			SlotCount: worker.GetSlotCount(), BusySlotCount: worker.GetBusySlotCount(),
 			SuccessCount: worker.GetSuccessCount(), FailureCount: worker.GetFailureCount(),
-			RejectionCount: worker.GetRejectionCount(), LastError: worker.GetLastError(),
+			RejectionCount: worker.GetRejectionCount(), LastError: lastError,
 			MeanLatencySeconds: worker.GetMeanLatency().AsDuration().Seconds(),
 		})
 	}

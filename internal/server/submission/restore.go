@@ -31,6 +31,7 @@ func Restore(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	uid := generateUID()
+	catalog = groupCatalog{catalog, first.GetCallerGroup()}
 	visible, err := restoreRun(ctx, catalog, uid, first, decodeBlocks(ctx, first, receive))
 	switch {
 	case errors.Is(err, backupfile.ErrInvalid):
@@ -63,7 +64,8 @@ func restoreRun(
 	}
 	defer catalog.AbandonRun(world.RunUID(uid))
 	staging, err := catalog.PutRun(ctx, &pb.Run{
-		Uid: uid, OriginalUid: original.GetSubmissionUID(), Name: original.GetName(), Spec: original.GetSpec(),
+		Uid: uid, OriginalUid: original.GetSubmissionUID(), Name: original.GetName(),
+		Spec: assignGroup(original.GetSpec(), request.GetCallerGroup()),
 	}, nil)
 	if err != nil || staging.IsVisible() {
 		return staging, err
@@ -84,6 +86,7 @@ func restoreRun(
 	entry := buildRestoredEntry(trailer, progress)
 	revertLaterChanges(entry, original, trailer.GetProgress(), progress)
 	entry.OriginalUid, entry.Uid, entry.RestoreId = entry.GetSubmissionUID(), uid, request.GetRestoreId()
+	entry.Spec = assignGroup(entry.GetSpec(), request.GetCallerGroup())
 	return catalog.PutRun(ctx, entry, request.GetCondition())
 }
 

@@ -64,6 +64,8 @@ func Submit(
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	header.Spec = assignGroup(header.GetSpec(), header.GetCallerGroup())
+	catalog = groupCatalog{catalog, header.GetCallerGroup()}
 	return (&submission{catalog, header, receive, &pb.ControlCondition{}, inputStager{}}).execute(ctx)
 }
 

@@ -103,9 +103,12 @@ class Cluster:
             return self._processes.dashboard_url
         return self._connection.run_command("dashboard").stdout.decode().strip()
 
-    def create_token(self, role: Literal["read", "input", "write"]) -> str:
+    def create_token(
+        self, role: Literal["read", "input", "write"], *, group: str | None = None
+    ) -> str:
         """Return a new access token, as `outstep token create` does."""
-        result = self._connection.run_command("token", "create", f"--role={role}")
+        flags = [] if group is None else [f"--group={group}"]
+        result = self._connection.run_command("token", "create", f"--role={role}", *flags)
         return result.stdout.decode().strip()
 
     def submit(
