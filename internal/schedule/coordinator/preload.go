@@ -56,7 +56,7 @@ func (table *valueTable) preloadCursors(steps []world.AgentStep, index int) {
 
 func (run *activeRun) preloadInputs(starts []dispatch.Start, index int) {
 	cpucache.RunAhead(starts, index, func(start *dispatch.Start) {
-		if start.Run == run.uid {
+		if start.Run == run.uid && !start.IsReplay { // A replay's agent may have been removed before the load.
 			cpucache.Load(&run.load.values.agents[start.Agent])
 			run.load.values.remote.preloadAgent(start.Agent)
 		}

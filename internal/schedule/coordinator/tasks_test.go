@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/dispatch"
 	"outstep/internal/world"
 )
 
@@ -43,4 +44,16 @@ func TestAReplayHasTheInputOfItsOriginalTask(t *testing.T) {
 	require.Equal(t,
 		[]any{original.AgentStep, original.Generation, original.State, original.Private, expectedNeighbors},
 		[]any{latest.AgentStep, latest.Generation, latest.State, latest.Private, latest.Neighbors})
+}
+
+// In a run with births, a load has no index for an agent that was removed before it.
+func TestAReplayNeedsNoValuesOfItsAgent(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	f.openSession(1)
+	start := f.sent.Tasks[0].Start
+	start.Agent, start.IsReplay = 50, true
+	start.KeptInput = &pb.KeptInput{Agent: 50, Step: 1, States: []int32{50, 2, 3, 0}, Ids: []string{"removed"}}
+	f.core.buildTasks([]dispatch.Start{start})
+	require.Equal(t, []string{"removed"}, f.core.output.Tasks[0].InputIDs)
 }

@@ -126,7 +126,7 @@ func (run *Run) exportKeptInput() *pb.KeptInput {
 func (run *Run) discardLostInputs() {
 	run.replay.inputs = slices.DeleteFunc(run.replay.inputs, func(input *pb.KeptInput) bool {
 		step := getKeptStep(input)
-		return int(step.Agent) >= len(run.agents) || step.Step > run.board.GetHighestClock()
+		return !run.acceptAnnouncedAgent(step.Agent) || step.Step > run.board.GetHighestClock()
 	})
 }
 
