@@ -103,12 +103,24 @@ town it runs the lockstep reference, because the generator that builds no reques
 ## Cost
 
 One run each of 10,000 agents and 40 steps, with 3 shards and an HTTP model that answers at once. The machine's load was about 300, so only the
-CPU time, which is that of all of outstep's processes, says anything. 100,000 living agents and the failover of such a run are unmeasured.
+CPU time, which is that of all of outstep's processes, says anything.
 
 | Run | Ids | CPU time | Largest process |
 | --- | --- | --- | --- |
 | Without `max_agents` | 10,000 | 75 s | 401 MiB |
 | A quarter of the agents replaced in each step | 110,752 | 88 s | 488 MiB |
+
+`BenchmarkPopulation` in `test/e2e` has 100,000 living agents on 3 shards, at zero latency. The two towns alternated on an otherwise idle 32-core machine.
+
+| Town | Ids | Peak memory of a server, MiB | Failover, s | Snapshot, s | Steps/s |
+| --- | --- | --- | --- | --- | --- |
+| Fixed | 100,000 | 852, 947, 942 | 0.31, 0.25, 0.27 | 0.073, 0.072, 0.058 | 42,900, 51,700, 50,300 |
+| A quarter replaced in each step | 993,932 | 1,058, 1,136, 1,092 | 0.30, 0.35, 0.29 | 0.272, 0.237, 0.254 | 43,700, 45,100, 47,700 |
+
+The goal was 1.5 times the fixed town's figures, which the snapshot misses. It has 125,000 records, since a removed agent's last one counts.
+Shards deliver them by index, so the server must receive all of them and sort them by id before it writes the first.
+
+`examples/python/wolf_sheep.py` took 21.0 s including its start, and its lockstep loop 36.6 s, in one run on a busy machine with simulated latencies.
 
 ## Balance
 

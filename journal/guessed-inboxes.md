@@ -33,6 +33,18 @@ In virtual time, 20,000 agents ran 160 steps with `lookahead: 8`, `message_delay
 | `plaza` | 4,000 | 1.54 | 1.59 | 0.06% |
 | `daily` | 1,000 | 1.71 (1.01 without guesses) | 2.54 | 0.05% |
 
+These are the same settings on real processes, one run each, with all four sharing one 32-core machine. All 3,220,000 records of each equaled lockstep's.
+Each is `outstep bench TOWN --steps 160 --set lookahead=8 --set message_delay=1 --set model.stub.city.message_share=0.05 --set model.prediction.no_side_effects=true`.
+
+| Town | Slots | Time scale | Wall time, s | Speedup over shared lockstep | Wasted calls |
+| --- | --- | --- | --- | --- | --- |
+| `daily` | 1,000 | 0.25 | 220 | 1.66 | 0.04% |
+| `plaza` | 4,000 | 0.25 | 314 | 1.525 | 0.05% |
+| A gathering of 32 steps from step 64 | 1,000 | 0.1 | 331 | 1.29 | 0.01% |
+| The same | 4,000 | 0.25 | 293 | 1.63 | 0.05% |
+
+The goal for `plaza` was 1.55, which it misses.
+
 ## What went wrong
 
 - The first version passed 90 simulated seeds without making one guess. The scoreboard lowers its copy of `max_skew` to D, so its rules said that no step above D was allowed.
