@@ -119,6 +119,8 @@ CPU time, which is that of all of outstep's processes, says anything.
 
 The goal was 1.5 times the fixed town's figures, which the snapshot misses. It has 125,000 records, since a removed agent's last one counts.
 Shards deliver them by index, so the server must receive all of them and sort them by id before it writes the first.
+Sorting by 8-byte prefixes, with doubling buffers, then took a 7-step town's snapshot from 0.30, 0.27 and 0.33 s to 0.22, 0.24 and 0.19 s. That is still
+3 times the fixed town's, and the rest has not been profiled.
 
 `examples/python/wolf_sheep.py` took 21.0 s including its start, and its lockstep loop 36.6 s, in one run on a busy machine with simulated latencies.
 

@@ -2,21 +2,24 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
+	"unsafe"
 
+	"outstep/internal/cpucache"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 
 // sortedStepBytes bounds the records that a scan of a run with births holds. It reads a larger step in several parts.
-var sortedStepBytes = 64 << 20
+const sortedStepBytes = 64 << 20
 
-// sortedAgentBytes covers an agent's sortedRecord and its id.
-const sortedAgentBytes = 64
+const sortedRecordBytes = int(unsafe.Sizeof(sortedRecord{}))
 
 // stepSorter visits the records of a run with births in id order. Each gets its rank within its step as its Agent.
 type stepSorter struct {
@@ -36,6 +39,8 @@ type stepSorter struct {
 }
 
 type sortedRecord struct {
+	// idPrefix has the id's first bytes in big-endian order, so that most comparisons read no other memory.
+	idPrefix                     uint64
 	agent                        world.AgentIndex
 	idStart, idEnd, offset, size int32
 }
@@ -63,22 +68,37 @@ func (cluster *Cluster) scanInIDOrder(
 
 func (sorter *stepSorter) addRecord(ctx context.Context, record *world.Record, encoded []byte) error {
 	idStart, offset := len(sorter.ids), len(sorter.encodings)
-	sorter.step, sorter.ids = record.Step, append(sorter.ids, record.ID...)
-	sorter.records = append(sorter.records,
-		sortedRecord{record.Agent, int32(idStart), int32(len(sorter.ids)), int32(offset), int32(len(encoded))})
+	sorter.step, sorter.ids = record.Step, appendDoubling(sorter.ids, record.ID...)
+	var prefix [8]byte
+	copy(prefix[:], record.ID)
+	sorter.records = appendDoubling(sorter.records, sortedRecord{
+		binary.BigEndian.Uint64(prefix[:]), record.Agent,
+		int32(idStart), int32(len(sorter.ids)), int32(offset), int32(len(encoded)),
+	})
 	if sorter.isTooLarge = sorter.isTooLarge || offset+len(encoded) > sortedStepBytes; !sorter.isTooLarge {
-		sorter.encodings = append(sorter.encodings, encoded...)
+		sorter.encodings = appendDoubling(sorter.encodings, encoded...)
 	}
-	heldBytes := cap(sorter.encodings) + sortedAgentBytes*len(sorter.records)
+	heldBytes := cap(sorter.encodings) + cap(sorter.ids) + sortedRecordBytes*cap(sorter.records)
 	if heldBytes <= max(sorter.reservedBytes, world.MaxBatchBytes) {
 		return nil
 	}
-	sorter.reservedBytes = 2 * heldBytes
+	sorter.reservedBytes = heldBytes
 	return reserveMemory(ctx, sorter.reservedBytes+sorter.cluster.GetInitialScanBytes(sorter.run))
+}
+
+// appendDoubling is append, which would copy a large slice about four times as often.
+func appendDoubling[Element any](elements []Element, added ...Element) []Element {
+	if len(elements)+len(added) > cap(elements) {
+		elements = append(make([]Element, 0, 2*len(elements)+len(added)), elements...)
+	}
+	return append(elements, added...)
 }
 
 func (sorter *stepSorter) finishStep(ctx context.Context) (err error) {
 	slices.SortFunc(sorter.records, func(a, b sortedRecord) int {
+		if a.idPrefix != b.idPrefix {
+			return cmp.Compare(a.idPrefix, b.idPrefix)
+		}
 		return bytes.Compare(sorter.ids[a.idStart:a.idEnd], sorter.ids[b.idStart:b.idEnd])
 	})
 	rank, record := 0, new(world.Record)
@@ -91,6 +111,10 @@ func (sorter *stepSorter) finishStep(ctx context.Context) (err error) {
 			if readCount += count; err != nil {
 				return err
 			}
+		}
+		if !sorter.isTooLarge {
+			cpucache.RunAhead(sorter.records, rank,
+				func(ahead *sortedRecord) { cpucache.LoadSlice(sorter.encodings[ahead.offset:][:ahead.size]) })
 		}
 		sorted := &sorter.records[rank]
 		encoded := sorter.encodings[sorted.offset:][:sorted.size]
