@@ -33,8 +33,8 @@ close their step too, and an input discards none. `coordinator/inputs.go` has th
 - A surviving worker's call is rechecked against the request with the inputs, so it could not be saved without one. But a failed recheck
   repeats a call, and a call of a dead worker may be cached under its idempotency key. So a load counts the step after each saved clock
   as closed. An input's step is therefore at most 2 above the clock of an agent that is not idle.
-- A call can rely on a neighbor's idle steps that are derived and not saved. A load accepts nothing until its scoreboard has settled once,
-  and has so derived all that an earlier load or a region can have. A run with inputs has no regions.
+- A call can rely on a neighbor's idle steps that are derived and not saved. A load accepts nothing until its scoreboard has settled,
+  and has so derived all that an earlier load or a region can have relied on. A run with inputs has no regions.
 - A rewind closes the steps that it discards, because their idempotency keys have been used. The key also varies with the inputs, for
   the case that a rollback loses one.
 
@@ -64,13 +64,33 @@ records, so the backup first reads the clocks, then the inputs, and then only th
 so saved steps stay valid in a load, a backup and a read. Raising it beyond that loads the run again. The pace counts from a step's first
 call or derivation, and not from a schedule, so a town that was held up does not rush afterwards.
 
-## What the simulation found
+## What the tests found
 
-Its seeds add inputs and changing limits to every other kind, and it catches 13 planted bugs. No seed has found a fault in acceptance or
-delivery. Three were in the step cap:
+The simulation adds inputs and changing limits to every other kind of seed, and catches 13 planted bugs. The first 330 seeds found only
+faults of the step cap, and I wrongly concluded that acceptance was right. The next 900 found the first two of these.
 
-- A lowered `max_skew` kept a released step if its agent had any call, even a canceled one of the step before.
-- It also kept guesses that were queued, since those are not released.
+- **A replica dropped inputs.** While a run's clocks cannot be loaded, each command replaces the run by a copy of its published state. A
+  second input in one batch so saw the old length, and the replica ignored it and all later ones. A repeated request was then added twice.
+- **A lost input went unnoticed.** After a rollback of shard 0, a record with the input was saved between the comparison of lineages and
+  the fence. The load now compares the lengths again after the fence.
+- **The first input of a large idle town waited for minutes,** which an independent tester found. A busy scoreboard never runs out of work.
+  It has also settled once its lowest clock passes the highest one of the load.
+- A lowered `max_skew` missed queued guesses, steps whose agent had a call or the flag of an attempt for an earlier step, and steps that
+  were released while the scoreboard settled. So calls and idle steps now have a cap each.
 - After a load, the pace took the bound of `param_changes` for the highest step that had begun, and so counted from the allowance.
+- In births, saving a lost birth again canceled the surviving call of the child.
 
-One more was in births: after a rollback, saving a birth again canceled the surviving call of the child.
+## Measurements
+
+These are single runs of `BenchmarkInputs` and `BenchmarkInputFailover` in `test/faults`, on an otherwise idle machine of 32 cores, with 3
+servers, 3 shards and 20,000 agents.
+
+| Inputs a second | Acknowledgment at p50 / p99 / worst, ms | Step above the clock, at most | Calls a second |
+| --- | --- | --- | --- |
+| 0 | | | 1,024 |
+| 100 | 5.6 / 7.5 / 11 | 2 | 1,027 |
+| 2,000 | 10 / 16 / 26 | 2 | 1,025 |
+
+With 10^7 inputs, the first call came 293, 258 and 241 ms after the coordinator's crash, against 129, 151 and 169 ms without any. **That
+misses the goal of no delay.** Half of the inputs were delivered, and the others were 1,000 for each later step. The likely cause is the
+load's read of the recipients between the lowest and the highest clock, which a standby could keep instead. Submitting the 10^7 took 126 s.

@@ -211,6 +211,9 @@ func (s *Simulation) checkTaskLimits(t *town, task *coordinator.Task, agent worl
 	}
 	hasBegun := task.Recheck || task.Step <= t.begunSteps[id]
 	if t.begunSteps[id] = max(t.begunSteps[id], task.Step); hasBegun {
+		if _, isKnown := t.firstTasks[task.Step]; !isKnown {
+			t.firstTasks[task.Step] = sentStep{} // It began at an unknown time.
+		}
 		return
 	}
 	if skew := int32(task.Step - s.history.getLowestClock(t)); skew > spec.MaxSkew {
@@ -219,6 +222,10 @@ func (s *Simulation) checkTaskLimits(t *town, task *coordinator.Task, agent worl
 		s.counts[loweredSkewEvent]++
 	}
 	if _, isKnown := t.firstTasks[task.Step]; isKnown {
+		return
+	}
+	if task.Step <= s.history.getHighestClock(t) {
+		t.firstTasks[task.Step] = sentStep{}
 		return
 	}
 	t.firstTasks[task.Step] = sent

@@ -73,3 +73,22 @@ var plantedInputBugs = []plantedBug{
 		"pace.isWaiting && startedStep >= pace.allowedStep", "pace.isWaiting", "early step",
 	},
 }
+
+// Only about one seed in 900 reaches the first two, and none has a scoreboard that stays busy.
+func TestPlantedBugsInInputsAreCaught(t *testing.T) {
+	t.Parallel()
+	requireBugsFailTheirTests(t, "schedule/", "outstep/internal/schedule/", []scriptedBug{
+		{
+			"lost input in a record that precedes the fence", "coordinator/mirror.go",
+			"mirror.inconsistency = mirror.checkInputs(); ", "", "coordinator", "TestLoadRefusesALostInput",
+		},
+		{
+			"call above the cap before the settlement", "dispatch/step.go",
+			"case run.capExcess > 0 &&", "case false &&", "dispatch", "TestStepBetweenTheTwoCaps",
+		},
+		{
+			"input that waits for a scoreboard without work", "coordinator/stepcap.go",
+			" || load.board.GetLowestClock() >= load.reliedStep", "", "coordinator", "TestBusyScoreboardSettles",
+		},
+	})
+}

@@ -232,7 +232,7 @@ func (run *activeRun) inheritSteps(mirror *Mirror) {
 		highestStep := min(world.Step(run.load.sumProgress().GetMaxStep())+1, board.GetLastStep())
 		run.load.inherited = inheritedSteps{mirror.knownClocks, board.GetLowestSavedClock(), highestStep}
 	}
-	run.wasLoaded = true
+	run.wasLoaded, run.load.reliedStep = true, mirror.board.GetHighestClock()
 	run.load.hasSettled = hasOwnStepCap(run.load.spec) // See Mirror.Finish.
 }
 
@@ -248,8 +248,25 @@ func (steps *inheritedSteps) getStep(agent world.AgentIndex) world.Step {
 	return min(steps.lowestClock+world.Step(clocks[rank])+1, steps.highestStep)
 }
 
+// checkInputs extends the Mirror's inconsistency. A record that has received a lost input can be saved between the
+// load's CheckLineages and its fence.
+func (mirror *Mirror) checkInputs() *Inconsistency {
+	shards := map[int]*pb.Progress{}
+	for shard := range mirror.shards {
+		shards[shard] = mirror.shards[shard].progress
+	}
+	found := &Inconsistency{CommonStep: mirror.board.GetLowestSavedClock()}
+	if found.addLostInputs(mirror.config.Spec, shards); found.Cause == "" {
+		return mirror.inconsistency
+	} else if mirror.inconsistency != nil {
+		found.CommonStep = min(found.CommonStep, mirror.inconsistency.CommonStep)
+	}
+	return found
+}
+
 // addLostInputs finds records that depend on inputs which shard 0 does not have. Each of those was accepted for a step
-// above the lowest clock of its time, and shard 0 has three lower bounds of that.
+// above the lowest clock of its time, and shard 0 has three lower bounds of that. A generation without records may
+// have begun after the loss, and so can only lower the bound.
 func (found *Inconsistency) addLostInputs(spec *pb.RunSpec, shards map[int]*pb.Progress) {
 	first, hasLoss := shards[0], false
 	for _, progress := range shards {
@@ -259,11 +276,14 @@ func (found *Inconsistency) addLostInputs(spec *pb.RunSpec, shards map[int]*pb.P
 		return
 	}
 	step := max(spec.GetFirstStep(), first.GetMaxStep()-int32(spec.GetRules().GetSkewLimit()))
-	if generations := first.GetLineage().GetGenerations(); len(generations) > 0 {
-		step = max(step, generations[len(generations)-1].GetMinStep())
-	}
-	if first.GetInputs().GetGeneration() == first.GetGeneration() {
-		step = max(step, first.GetInputs().GetMinStep())
+	for _, generation := range slices.Backward(first.GetLineage().GetGenerations()) {
+		if generation.GetHasRecords() {
+			if step = max(step, generation.GetMinStep()); first.GetInputs().GetGeneration() == generation.GetId() {
+				step = max(step, first.GetInputs().GetMinStep())
+			}
+			break
+		}
+		found.CommonStep = min(found.CommonStep, world.Step(generation.GetMinStep()))
 	}
 	found.CommonStep = min(found.CommonStep, world.Step(step))
 	found.Cause = cmp.Or(found.Cause, "a saved step has received an input that shard 0 no longer has")

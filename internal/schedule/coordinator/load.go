@@ -65,6 +65,8 @@ type load struct {
 	highestTaskStep world.Step
 	// hasSettled is set by observeSettlement, and cleared when the run gets regions.
 	hasSettled bool
+	// reliedStep is the highest clock at the end of the load or of its latest regions, and world.MaxStep during those.
+	reliedStep world.Step
 	// hasNewProgress is set while the run is in Core.advancedRuns.
 	hasNewProgress bool
 	// keepsHistories is set once an earlier load has seen a follows.

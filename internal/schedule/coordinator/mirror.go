@@ -195,7 +195,7 @@ func (mirror *Mirror) Finish(load Operation) error {
 		board.SetLastStep(min(max(load.PauseStep, board.GetHighestClock()), board.GetLastStep()))
 	}
 	mirror.finishInputs(load)
-	if mirror.inconsistency == nil {
+	if mirror.inconsistency = mirror.checkInputs(); mirror.inconsistency == nil {
 		mirror.inconsistency = checkCut(board, ids, len(mirror.shards))
 	}
 	if mirror.inconsistency == nil && hasOwnStepCap(load.Mirror.Spec) {

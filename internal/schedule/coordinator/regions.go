@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"outstep/internal/schedule/scoreboard"
+	"outstep/internal/world"
 )
 
 // Regions are soft state that only saves the coordinator CPU time. They release steps, but the dispatcher starts
@@ -168,6 +169,7 @@ func (core *Core) createRegions(run *activeRun) {
 		run.regions = append(run.regions, &region{id: core.random.Uint64(), node: nodes[index%len(nodes)]})
 	}
 	run.intervalCount, run.failedNode, run.load.hasSettled = 0, 0, false
+	run.load.reliedStep = world.MaxStep
 	core.logger.Info("regions created", "run", run.description.GetName(), "count", len(run.regions))
 }
 
@@ -180,6 +182,7 @@ func (core *Core) revokeRegions(run *activeRun, cause string) {
 		core.cancelOperation(revoked.update)
 	}
 	run.delegation.Revoke()
+	run.load.reliedStep = run.load.board.GetHighestClock()
 	run.delegation, run.regions, run.intervalCount = nil, nil, 0
 	run.schedule.ObserveScoreboardWork()
 }

@@ -42,8 +42,10 @@ func (run *activeRun) excludesRegions() bool {
 }
 
 // observeSettlement sets hasSettled once the scoreboard has derived every idle step on which an earlier load or a
-// region can have relied.
-func (load *load) observeSettlement() { load.hasSettled = load.hasSettled || load.board.IsSettled() }
+// region can have relied. A busy scoreboard may never run out of work, but its lowest clock then rises.
+func (load *load) observeSettlement() {
+	load.hasSettled = load.hasSettled || load.board.IsSettled() || load.board.GetLowestClock() >= load.reliedStep
+}
 
 // updateStepCap follows each change of a loaded run's lowest clock, settings or inputs.
 func (core *Core) updateStepCap(run *activeRun) {
@@ -59,14 +61,14 @@ func (core *Core) updateStepCap(run *activeRun) {
 	if spec.GetMaxSkew() < spec.GetHighestMaxSkew() {
 		step = min(step, load.board.GetLowestSavedClock()+world.Step(spec.GetMaxSkew()))
 	}
+	idleStep := step
 	if !load.hasSettled {
-		step = max(step, load.board.GetHighestClock())
+		idleStep = max(step, load.reliedStep)
 	}
 	if table := &load.values.inputs; table.isIncomplete() {
-		step = min(step, table.knownStep)
+		step, idleStep = min(step, table.knownStep), min(idleStep, table.knownStep)
 	}
-	core.needsDecision = core.needsDecision || step > load.board.GetStepCap()
-	run.schedule.SetStepCap(step)
+	core.needsDecision = run.schedule.SetStepCaps(step, idleStep) || core.needsDecision
 	if !run.isCapWatched && (load.pace.isActive || !load.hasSettled) {
 		run.isCapWatched, core.cappedRuns = true, append(core.cappedRuns, run)
 	}

@@ -38,6 +38,7 @@ func (run *Run) FinishLoad(prepared PreparedLoad) {
 	run.activate()
 	run.board, run.rules, run.savedStepCount = prepared.board, prepared.board.GetRules(), prepared.savedStepCount
 	run.lastStep = run.board.GetLastStep()
+	run.stepCapState = stepCapState{}
 	run.ready.SetBoard(run.board)
 	if run.agents == nil {
 		run.agents = prepared.agents

@@ -115,7 +115,7 @@ func (predictor *predictor) appendCandidates(_ time.Duration, candidates []candi
 		}
 		// Searching for laggards is costly, so agents with more slack are considered less often.
 		skew := run.getNextStep(agent) - run.board.GetLowestSavedClock()
-		if skew > run.rules.GetSkewLimit() || run.getNextStep(agent) > run.board.GetStepCap() ||
+		if skew > run.rules.GetSkewLimit() || run.getNextStep(agent) > run.getStepCap() ||
 			(predictor.scanCount+uint32(index))%uint32(max(1, skew/2)) != 0 {
 			continue
 		}

@@ -86,6 +86,7 @@ type Run struct {
 	idleSaves   idleSaves
 	undecided   undecidedResults
 	guesses     guessTable
+	stepCapState
 
 	// These serve the run's status and metrics.
 	statistics      RunStatistics

@@ -72,9 +72,12 @@ func (run *Run) collectReadySteps() {
 	run.releaseCertainSteps()
 	for index, agent := range run.readyBuffer {
 		run.preloadAgents(run.readyBuffer, index)
-		if run.guesses.isUsed && run.isUncertain(run.getNextStep(agent)) {
+		switch {
+		case run.capExcess > 0 && run.getNextStep(agent) > run.getStepCap():
+			run.cappedSteps = append(run.cappedSteps, world.AgentStep{Agent: agent, Step: run.getNextStep(agent)})
+		case run.guesses.isUsed && run.isUncertain(run.getNextStep(agent)):
 			run.guesses.agents, run.guesses.step = append(run.guesses.agents, agent), run.getNextStep(agent)
-		} else {
+		default:
 			run.acceptReadyStep(agent)
 		}
 	}

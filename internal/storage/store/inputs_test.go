@@ -140,3 +140,16 @@ func TestReadInputs_OmitsNoInputThatIsLostTogetherWithItsDigest(t *testing.T) {
 		})
 	}
 }
+
+func TestApply_KeepsEveryInputOfABatchWhileTheClocksLackARecord(t *testing.T) {
+	store, peer := openWithEveryPrefix(t), openWithEveryPrefix(t)
+	deleteRecords(t, store, testUID, world.AgentStep{Agent: 1, Step: 5})
+	require.NoError(t, store.Close())
+	store = openStore(t, store.config)
+	input := &pb.ExternalInput{Agent: "a", Step: 7}
+	for _, replica := range []*Store{store, peer} {
+		applyCommands(t, replica, makePutInputs(0, input), makePutInputs(1, input), makePutInputs(2, input))
+		requireInputs(t, replica, selectDueInputs(7, nil), "0:a@7 1:a@7 2:a@7 ")
+	}
+	requireRepair(t, store, peer)
+}

@@ -172,6 +172,7 @@ func (store *Store) replaceWithoutClocks(replaced *run, cause error) *run {
 	stored, progress := replaced.buildStoredRun(), replaced.published.progress
 	stored.Progress = progress
 	run := newRun(store.config, stored, replaced.pending.lineage)
+	run.pending.inputs = replaced.pending.inputs // The batch may have added some.
 	table := &run.pending.table
 	table.lowest, table.highest = world.Step(progress.GetMinStep()), world.Step(progress.GetMaxStep())
 	table.birthCount, table.removalCount = progress.GetBirthCount(), progress.GetRemovalCount()
