@@ -38,6 +38,10 @@ had two cores and each of four workers one. The commits alternated, with windows
 leader's 130 µs include about 55 for scheduling and for sessions, which compression does not touch. Half of a follower's time is still Pebble's flush
 and compactions, with two keys for each large record.
 
+What stands in the way of more: the workers' 308 µs a step, of which compression added about 75, fill their four cores while the followers use half of theirs.
+On a follower, flushes and compactions take 33 to 37 of 59 to 66 µs in the profiles, and `Apply` 10. The floor is two writes of 5.5 KB, at about 5 µs each
+as in the log. Storing a summary inside its record's key, or buffering it, is the next thing to try.
+
 **Reads of such records are slower, which also misses a target.** With 240,000 of them and six cores a server:
 
 | | Fourth release | Now |
