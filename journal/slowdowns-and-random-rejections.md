@@ -56,3 +56,28 @@ response adds more, so calls of 20 ms fill 1,000 slots within 2 s. By calculatio
 **Wrong guess:** that a smaller window would bring small shared caches to the rate of the best fixed limit. With a limit of 3 from the first
 call, one such backend has 87% hits. With the same limit from its sixth round it has 70%, because the order keeps the shallow blocks of the start.
 
+## The sweep
+
+Both columns cover the 1,000 backends from seed 3,000,000, against the same fixed limits. The second precedes the fixes below.
+
+| Backends that miss a target | The previous release | This one |
+| --- | --- | --- |
+| Below 85% of the rate | 65 | 53 |
+| Slow recovery, of 412 | 75 | 55 |
+| Over 0.05 failures a call | 150 | 134 |
+| Any repeated call | 14 | 6 |
+| Below 95% beside a broken run, of 129 | 6 | 8 |
+
+The worst case rose from 1.4 to 3.4 failures a call, and the slowest recovery from 36 to 51 units. A limit can pass the first interval of the experiment for
+random rejections, so it now ends when the failures for each success grow. And calls that span an outage no longer count toward the mean latency. Those two
+backends then had 0.19 failures a call and no delay. These seeds were traced for that, so they are no longer independent.
+
+**Open:** seed 3,000,885 has 37% of the rate while 62% of its calls fail at random, where the previous release had 95%. The experiment hands over to the
+throttle below 60%, which a sample of about 50 calls shows by chance. A margin of three standard errors gave 61%, but was tried on no other seed.
+
+## A thousand runs at one URL
+
+On a cluster, 1,000 runs fell from 20,000 to 5,000 calls/s on a stub without any limit. Each run tests for a prefix cache, so a few find one by chance. One call
+of such a run started the endpoint's limit for caches, whose first probe allows 23% of the running calls. In virtual time, 1,000 runs of 40 agents fell
+from 17,600 to 4,092 calls in their 35th second, and again 4 s later. A busy endpoint now needs that evidence in over an eighth of its calls,
+and the same simulation stays unlimited for its 45 s. Up to 256 running calls, one call still suffices.

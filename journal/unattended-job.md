@@ -30,3 +30,9 @@ Both ran once on 32 cores, beside other work with a load average of 100 to 200.
 | Until 90% of the rate was back | 1.5 s | 2.0 s |
 
 The small run preceded [the fix for late reports](slowdowns-and-random-rejections.md), and found that fault.
+
+## Behind a real gateway
+
+A run of 8 agents and 40 steps streamed through LiteLLM 1.117.1 with its cache on, once, from a mock model that always failed one step. The mock had outages of 8 s
+with 503, 401, 429 and 500, and the gateway was killed. The run needed no command, skipped only that step, and had the 328 public records of a direct run. The
+first success came 0.5 to 6.5 s after each fault.
