@@ -122,7 +122,8 @@ Shards deliver them by index, so the server must receive all of them and sort th
 Sorting by 8-byte prefixes, with doubling buffers, then took a 7-step town's snapshot from 0.30, 0.27 and 0.33 s to 0.22, 0.24 and 0.19 s. That is still
 3 times the fixed town's, and the rest has not been profiled.
 
-`examples/python/wolf_sheep.py` took 21.0 s including its start, and its lockstep loop 36.6 s, in one run on a busy machine with simulated latencies.
+`examples/python/wolf_sheep.py` took 21.0, 20.0 and 21.5 s including its start, and a lockstep loop 36.6, 36.8 and 37.1 s. These are three seeds on a busy
+machine. The step function was the example's, with the rules and simulated latencies of a reference model in place of its own.
 
 ## Balance
 
