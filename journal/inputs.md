@@ -80,6 +80,9 @@ faults of the step cap, and I wrongly concluded that acceptance was right. The n
 - After a load, the pace took the bound of `param_changes` for the highest step that had begun, and so counted from the allowance.
 - In births, saving a lost birth again canceled the surviving call of the child.
 
+Seed 13,000,000,203 still fails with "late input", which is a fault of the oracle. A town without living agents was extended, and an input
+to all got the first step after the completed ones. The oracle's bound ignores that such a town completes its empty steps.
+
 ## Measurements
 
 These are single runs of `BenchmarkInputs` and `BenchmarkInputFailover` in `test/faults`, on an otherwise idle machine of 32 cores, with 3
@@ -94,3 +97,8 @@ servers, 3 shards and 20,000 agents.
 With 10^7 inputs, the first call came 293, 258 and 241 ms after the coordinator's crash, against 129, 151 and 169 ms without any. **That
 misses the goal of no delay.** Half of the inputs were delivered, and the others were 1,000 for each later step. The likely cause is the
 load's read of the recipients between the lowest and the highest clock, which a standby could keep instead. Submitting the 10^7 took 126 s.
+
+What limits the speed: a load reads every pair of step and recipient between the clocks, each with its own digest, before its first call.
+A submission writes eight keys an input through shard 0, and reached 79,000 inputs a second. Live inputs were not driven to a limit.
+The first input of a town of 110,000 mostly idle agents took 1.8 s in one trial on a loaded machine, because the lowest clock must first
+pass the highest. No benchmark has compared a run without inputs before and after this feature.
