@@ -37,11 +37,16 @@ about 1 µs holds only for steps that come in batches of one run, which hardware
 
 | Build | One run, steps/s | 256 runs, steps/s | Ratio |
 | --- | --- | --- | --- |
-| Before | 74,518, 84,313, 88,529 | 46,137, 39,301, 51,423 | 47% to 62% |
-| Shared accounts, heaps, barriers and bursts | 79,073 | 61,619 | 78% |
+| Before | 104,075, 103,110, 107,797 | 66,863, 56,210, 59,100 | 64%, 55%, 55% |
+| After | 115,536, 103,072, 102,932 | 97,756, 83,524, 79,521 | 85%, 81%, 77% |
 
-One run kept the loop only 65% to 74% busy there, so the ratio flatters both builds. For each step, the loop took 7.7 to 9.4 µs with one run, and with 256 runs
-19 to 25 µs before and 16 µs after. The changes were not timed one by one.
+The builds ran alternately. One run kept the loop only 69% to 80% busy, so the ratio flatters both. For each step, the loop took 15 to 18 µs with 256 runs before, and 10 to 13 µs after.
+With one run it took 6.4 to 7.0 µs before and 6.9 to 7.5 µs after, at the same rate. On a noisier host, the shared accounts, heaps, barriers and bursts alone gave 78% in a single trial, against 47% to 62%.
+The changes were not timed one by one.
+
+**`BenchmarkManyRuns`**, which now collects reports and saved steps as the real processes do, takes 8.4, 10.9 and 11.8 µs a step for 1,000 runs on 4,000 workers, and 6.1 to 7.0 µs for one run.
+Prefetching a report's whole run, queue and ledger gave 9.0, 9.0 and 11.4 µs, which is within the noise, so we dropped it. The benchmark has the caches to itself, and one shard.
+A real server shares them with its store and its sockets, and took about three times as long:
 
 **1,000 uneven runs in 50 groups** on separate machines: three 8-core servers, 3 shards, 4,000 workers of 13 slots, and calls of a second. That build lacked the last row
 of the table above, and the cheaper submissions.
