@@ -38,11 +38,13 @@ many steps. The critical path of 120 steps, computed with the example's latencie
 | Sources of a user | Bound | Measured |
 | --- | --- | --- |
 | Up to 20, with a few very popular users | 6.9x | 6.42x, 6.38x, 6.47x |
-| Up to 10, likewise | 9.7x | |
+| Up to 10, likewise (`FOLLOW_COUNT=10`) | 9.7x | 7.9x, in one run at a load average above 120 |
 | 20 at random | 5.3x | |
 | 10 at random | 7.9x | |
 
-So the graph sets the speed, and the scheduler reaches 0.93 of the bound.
+So the graph sets the speed, and on an idle machine the scheduler reaches 0.93 of the bound. The target of 8x was missed with both graphs. With 20 sources no scheduler
+can reach it without extra calls. With 10 it needs a run on an idle machine; the times include the cluster's start and a first call for every user.
+Prediction might pass the bound, since half of the visits post nothing, but was not tried.
 
 ## The plan's baseline
 

@@ -86,3 +86,18 @@ every setting that it does change. The list comes from comparing the two specifi
 
 An HTTP `resume` without `request_id` that is repeated after the run has reached its pause step passes that step. Its bytes equal those of a
 deliberate second `resume`, so no server can tell them apart. Requiring the parameter would break every `curl` line, to protect a client that has the remedy.
+
+## Through a real gateway
+
+LiteLLM 1.117 ran in front of a mock, with six agents for 12 steps. Streamed and plain runs had equal states, contents and reasoning. Each fault below lasted 9 s, and
+each run then completed with those same records.
+
+| The upstream server | While it lasted |
+| --- | --- |
+| Answers 500 from the start, and a fallback model answers, plain or streamed | An outage, with no step saved |
+| Closes a stream before its text, and a fallback answers | The same, also from the first reply after the fix above |
+| Drops a stream in its text, or ends it without a `finish_reason` | An outage |
+| Answers 401, 503, or 429 with `insufficient_quota` | An outage |
+| Refuses the prompt as too long | The run paused and named the cause, and continued after `resume`. |
+
+If the upstream omits a stream's usage, LiteLLM reports its own estimate, which would hide a cut prompt.
