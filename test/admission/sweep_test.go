@@ -178,3 +178,10 @@ func TestSmallCachesThatThreeRunsShareReachTheRateOfTheBestFixedLimit(t *testing
 	rate := float64(len(simulateScenario(test, dispatch.New(1)).successTimes)) / test.phases[0].duration.Seconds()
 	require.Greater(knownbug.ExpectFailure(t), rate/bestRate, 0.8)
 }
+
+func TestALowTokenLimitThatLooksRandomRejectsFewCalls(t *testing.T) {
+	longtest.SkipIfShort(t)
+	test := generateScenario(3000444)
+	test.phases = test.phases[:1]
+	require.Less(knownbug.ExpectFailure(t), simulateScenario(test, dispatch.New(1)).getLoadFailureShare(), 1.0)
+}
