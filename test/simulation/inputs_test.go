@@ -58,7 +58,8 @@ var plantedInputBugs = []plantedBug{
 	},
 	{
 		"inputs: steps beyond those that are read", "schedule/coordinator/stepcap.go",
-		"step = min(step, table.knownStep)", "", "(missed wake|wrong external inputs)",
+		"step, idleStep = min(step, table.knownStep), min(idleStep, table.knownStep)", "",
+		"(missed wake|wrong external inputs)",
 	},
 	{
 		"inputs: rollback that only an input reveals", "schedule/coordinator/inputs.go",
