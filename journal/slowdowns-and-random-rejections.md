@@ -72,9 +72,11 @@ The worst case rose from 1.4 to 3.4 failures a call, and the slowest recovery fr
 random rejections, so it now ends when the failures for each success grow. And calls that span an outage no longer count toward the mean latency. Those two
 backends then had 0.19 failures a call and no delay. These seeds were traced for that, so they are no longer independent.
 
-**Open:** after these fixes, seed 3,000,444 has 65 failures a call instead of 0.17. On one endpoint with a token limit, the throttle's test for background
-failures raises the level to 100 calls where 2 fit, and never ends. Another backend has 220 failures a call, and one did not finish. The other misses are then 48, 55, 140, 10 and 6.
-Seed 3,000,266 has 55% of its rate beside a broken run instead of over 100%, which was not traced.
+The misses were then 48, 55, 140, 10 and 6, but two backends had 65 and 220 failures a call, and one did not finish. The first slow call after instant responses
+had counted as spanning an outage, so the mean latency was 0 and the best rate infinite or NaN. With that fixed, all three have under 0.1, and the second backend
+above recovers in 33 units. The sweep was not repeated.
+
+**Open:** seed 3,000,266 had 55% of its rate beside a broken run instead of over 100%, which was not traced.
 
 **Open:** seed 3,000,885 has 37% of the rate while 62% of its calls fail at random, where the previous release had 95%. The experiment hands over to the
 throttle below 60%, which a sample of about 50 calls shows by chance. A margin of three standard errors gave 61%, but was tried on no other seed.

@@ -179,9 +179,9 @@ func TestSmallCachesThatThreeRunsShareReachTheRateOfTheBestFixedLimit(t *testing
 	require.Greater(knownbug.ExpectFailure(t), rate/bestRate, 0.8)
 }
 
-func TestALowTokenLimitThatLooksRandomRejectsFewCalls(t *testing.T) {
+func TestALowTokenLimitAfterInstantResponsesRejectsFewCalls(t *testing.T) {
 	longtest.SkipIfShort(t)
 	test := generateScenario(3000444)
 	test.phases = test.phases[:1]
-	require.Less(knownbug.ExpectFailure(t), simulateScenario(test, dispatch.New(1)).getLoadFailureShare(), 1.0)
+	require.Less(t, simulateScenario(test, dispatch.New(1)).getLoadFailureShare(), 1.0)
 }

@@ -144,7 +144,7 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		if throttle.isPacing() { // At a low rate, a few old slow calls would otherwise keep the rate low for hours.
 			concurrency = min(concurrency, max(0.5, maxGain*throttle.rate*throttle.peakSeconds))
 		}
-		if !window.spansOutage(now, &end, mean.Value) {
+		if !window.spansOutage(now, &end, mean.Value) || mean.SampleCount == 0 {
 			mean.AddSample(seconds, maxGain*concurrency)
 		}
 		window.observeSuccess(now, &end, seconds, mean.Value)
