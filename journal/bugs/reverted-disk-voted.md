@@ -21,7 +21,7 @@ only snapshots beyond which every peer has a durable watermark. `TestSeedsWithUn
 That test first excused only a replica that had not heard a peer. A seed showed the same bug after all had been heard: a leader lost exactly its last
 write, which it had sent before syncing it, so no watermark covered it. The follower with that entry was paused past the 1.5 s, and the two others
 elected the leader again. After a power loss before that sync, all three disks would have the same bytes. The test now also excuses a first vote after
-the 1.5 s for a candidate that lacks a peer's entries.
+the 1.5 s for a candidate that lacks a peer's entries, but only if no peer has a durable watermark of the lost writes.
 
 **Rejected.** Waiting for the previous quorum after every unclean start breaks that second execution. Positions in the acknowledgments
 of saves would close the 100 ms, but pass through relays and miss the steps that servers save.

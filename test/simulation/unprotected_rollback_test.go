@@ -18,11 +18,14 @@ const rollbackCheckTimeout = 1450 * time.Millisecond
 
 // rollbackWatcher detects the trigger of the known bug in journal/bugs/reverted-disk-voted.md: a replica on a reverted
 // disk sends Raft messages under its old Raft id, because its wait for a peer that it has not heard has timed out.
-// Or its wait for the election of a peer with a greater log has, and it votes for a lesser one before any leader.
+// Or no peer has a durable watermark of the lost writes, its wait for the election of a peer with a greater log has
+// timed out, and it votes for a lesser one before any leader.
 type rollbackWatcher struct {
 	*Simulation
 	// revertedRaftIDs is indexed by shard.
 	revertedRaftIDs map[int][]uint64
+	// isDetectable is indexed by shard and Raft id.
+	isDetectable map[[2]uint64]bool
 	// startTimes and heardNodes are indexed by boot id.
 	startTimes map[uint64]time.Duration
 	heardNodes map[uint64][]uint64
@@ -63,6 +66,7 @@ func (w *rollbackWatcher) observeSend(shard int, message *pb.ReplicaMessage) {
 	}
 	isGreater := func(last []uint64) bool { return slices.Compare(last, w.lastEntries[shard][candidate]) > 0 }
 	votesForLesserLog := candidate != 0 && !w.hasLeader[boot] &&
+		!w.isDetectable[[2]uint64{uint64(shard), message.FromRaftId}] &&
 		slices.ContainsFunc(slices.Collect(maps.Values(w.lastEntries[shard])), isGreater)
 	if (len(w.heardNodes[boot]) < fixedServerCount-1 || votesForLesserLog) &&
 		w.now-w.startTimes[boot] >= rollbackCheckTimeout {
@@ -84,6 +88,12 @@ func (w *rollbackWatcher) revertDisk(s *Simulation, target *server) bool {
 	s.markAsRolledBack(target)
 	for shard, raftID := range target.disk.rolledBackRaftIDs {
 		w.revertedRaftIDs[shard] = append(w.revertedRaftIDs[shard], raftID)
+		old := s.readLog(target, shard).State
+		isLater := func(known *pb.PeerWatermark) bool { return known.RaftId == raftID && known.Sequence > old.Sequence }
+		w.isDetectable[[2]uint64{uint64(shard), raftID}] = slices.ContainsFunc(s.listOtherServers(target),
+			func(other *server) bool {
+				return slices.ContainsFunc(s.readLog(other, shard).State.Watermarks, isLater)
+			})
 	}
 	return s.disturbAnyServer()
 }
@@ -96,7 +106,7 @@ func TestSeedsWithUnprotectedRollbacks(t *testing.T) {
 			w := &rollbackWatcher{
 				revertedRaftIDs: map[int][]uint64{}, startTimes: map[uint64]time.Duration{},
 				heardNodes: map[uint64][]uint64{}, hasLeader: map[uint64]bool{},
-				lastEntries: map[int]map[uint64][]uint64{},
+				lastEntries: map[int]map[uint64][]uint64{}, isDetectable: map[[2]uint64]bool{},
 			}
 			_, err := runScript(*firstSeed+offset, getLog(), func(s *Simulation) {
 				w.Simulation, s.onSend = s, w.observeSend
