@@ -83,5 +83,7 @@ With 4,000 workers of 13 slots on the same machines, three shards and calls of 1
 | Defaults, 3 minutes, all 4.6 million records checked | 12,000, and 5,100 in the worst 10 s | 80% busy | Admission control lowered the limit of a stub that has none. |
 | Defaults, 30 s, unchecked | 8,200 | 74% | The same |
 | `calls_per_endpoint=100000`, 30 s, unchecked | 28,800 | 99% | The loop, while its machine had 4.2 of 8 cores in use |
+| Defaults at f222093f, with admission control fixed, 2 minutes, unchecked | 17,600: 35,000 at first, and 8,400 in the worst 10 s | 96% | The loop. These were other machines, four of them for workers, and the coordinator's host withheld 19% of its time. |
 
-No test on one machine had shown the first of these. [Many active runs](many-active-runs.md) continues from here.
+No test on one machine had shown the first of these. **What stands in the way is the single scheduling loop:** it needs 34 to 55 µs a step here, and 50,000 calls/s
+with slack allow 12. [Many active runs](many-active-runs.md) has its profile and the design for several loops.
