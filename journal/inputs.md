@@ -80,9 +80,6 @@ faults of the step cap, and I wrongly concluded that acceptance was right. The n
 - After a load, the pace took the bound of `param_changes` for the highest step that had begun, and so counted from the allowance.
 - In births, saving a lost birth again canceled the surviving call of the child.
 
-Seed 13,000,000,203 still fails with "late input", which is a fault of the oracle. A town without living agents was extended, and an input
-to all got the first step after the completed ones. The oracle's bound ignores that such a town completes its empty steps.
-
 ## Measurements
 
 These are single runs of `BenchmarkInputs` and `BenchmarkInputFailover` in `test/faults`, on an otherwise idle machine of 32 cores, with 3

@@ -155,6 +155,9 @@ func (c *coordinatorDriver) checkOpenStep(t *town, input *pb.ExternalInput) {
 	}
 	// After a load, the step after the clock counts as closed.
 	highestOpenStep := c.firstStep + 2
+	if c.history.countLiving(t) == 0 { // Its empty steps are complete.
+		highestOpenStep = world.Step(t.spec.Steps)
+	}
 	for agent, records := range c.deriveHistory(t, step).records {
 		if input.Agent == "" || t.ids[agent] == input.Agent {
 			highestOpenStep = max(highestOpenStep, world.Step(len(records))+1)
