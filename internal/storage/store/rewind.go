@@ -108,16 +108,19 @@ func (update *update) cutSpans(run *run, keptStep world.Step, progress *pb.Progr
 		if deletedCount := countSpanStepsAbove(first, length, keptStep); deletedCount == 0 || deletedCount == length {
 			return nil
 		}
-		if err := decodeCurrentRecord(iterator, &span); err != nil {
+		replaced, err := readValue(iterator)
+		if err != nil {
+			return err
+		}
+		if _, err := world.DecodeStoredRecord(replaced, &span); err != nil {
 			return err
 		}
 		changes, bucket := run.pending.digests.changes, bucketID{run.uid, first, recordBucket}
-		replaced, err := readValue(iterator)
 		changes[bucket] = changes[bucket].subtract(hashEntry(iterator.Key(), replaced))
 		span.ClipSpan(first, keptStep)
 		encoded := world.AppendRecord(nil, &span)
 		changes.addRecord(run.uid, &span, encoded, nil)
 		key := appendSpanLength(appendRecordKey(nil, prefixRecord, run.uid, span.AgentStep), span.IdleStepCount)
-		return errors.Join(err, update.batch.Delete(iterator.Key(), nil), writeValue(update.batch, key, encoded))
+		return errors.Join(update.batch.Delete(iterator.Key(), nil), writeValue(update.batch, key, encoded))
 	})
 }

@@ -41,7 +41,7 @@ func writeValue(batch *pebble.Batch, key, payload []byte) error {
 	return operation.Finish()
 }
 
-// readValue returns the payload at the iterator.
+// readValue returns the payload at the iterator. It is valid until the iterator moves or a value is read from it again.
 func readValue(iterator *pebble.Iterator) ([]byte, error) {
 	value, err := iterator.ValueAndErr()
 	if err != nil {
