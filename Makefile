@@ -79,11 +79,14 @@ llama:
 	directory=$$(tools/llama/install) && OUTSTEP_LLAMA=$$directory go test ./test/e2e -run LlamaServer -count 1 -v
 
 # A case is up to six servers with their workers and proxies, and gets a little over two cores.
-# The matrix takes about 19 minutes on 32 cores. The timeout leaves room for builds and slow disks.
+# The matrix takes about 22 minutes on 32 cores. The timeout leaves room for builds and slow disks.
 # Without a package argument, go test prints each failure at once.
 # TestSelectedFaults belongs to "make test-long". Its cases would run before the matrix, on a few cores.
+# In SOLITARY_FAULT, a restarted voter's rollback check takes 1.5 s of a limit of 2 s, so no other case runs beside it.
+SOLITARY_FAULT = TestMembership/3on3-plaza-varying-conservative-idle_random_overlapping_with_hung_disks
 faults:
-	OUTSTEP_FAULTS=full go test -C test/faults -count 1 -skip TestSelectedFaults \
+	OUTSTEP_FAULTS=full go test -C test/faults -count 1 -run '$(SOLITARY_FAULT)' -timeout 30m
+	OUTSTEP_FAULTS=full go test -C test/faults -count 1 -skip 'TestSelectedFaults|$(SOLITARY_FAULT)' \
 		-timeout $$((60 + 360 / $$(nproc)))m -parallel $$(((7 * $$(nproc) + 15) / 16))
 
 # With OUTSTEP_FAULTS_BINARIES, "make faults" then builds nothing.

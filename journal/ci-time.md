@@ -97,3 +97,14 @@ So the matrix now begins after all other steps, with 14 cases at a time instead 
   But the time between a write and its sync is part of what the matrix tests.
 
 **Open.** Bash 5.2 fails if a trap runs while it parses a command substitution. A loop of those lost 6 of 400 signals, and the Slurm script lost its `USR1` in one test run under load.
+
+## A whole run of this schedule
+
+At 81bf10b3 it took 2,478 s on an idle machine: 1,207 s before the matrix, and 1,271 s for it. For the last five minutes of the first part, only the
+simulation's two steps ran, on about four cores.
+
+One test failed, and the fault was the product's. A rewind read a span's value twice, and Pebble's race build overwrites the first copy of a value from
+a blob file. The test failed in 5 of 24 repetitions, and in none of 24 after the fix.
+
+One membership case pauses saving for the 1.5 s of a rollback check, against a limit of 2 s. It measured 2.004 and 1.877 s in the matrix, and 1.68 and
+1.71 s by itself. It now runs by itself, with the same limit, seed and workload. A shorter wait after the check would be the real remedy.
