@@ -87,3 +87,8 @@ The simplest division that keeps every promise exact:
 - One group can then use only one loop, unless its budget is divided too. A fork needs its origin's entry, but not its core.
 
 Still growing with runs times machines: a loopback URL gives each run a route for each machine.
+
+## Questions for separate machines
+
+One machine cannot hold 4,000 workers beside three idle 8-core servers, and its caches hide the loop's real cost. So ten machines have to answer:
+does the coordinator's whole server, not only its loop, have the cores for 50,000 calls/s, and what do pauses, submissions and a failover cost at that rate?
