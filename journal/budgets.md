@@ -141,8 +141,6 @@ budget for 100, and now makes 100. The price is that a slow free step with conte
 
 ### A steady history
 
-This rule [now applies only to fractions](#one-rule-for-costs-that-are-not-known).
-
 A fixed ceiling made a run at 1 credit a call, under a budget of 80,000, a hundred times slower. No rule without a unit fixes that alone.
 It could not distinguish 1 token a call under 5,000, where a call of 1,000 is likely, from 3,000 under 15 million, where one of 3 million is
 not. And a history of zeros has no scale at all. So the fixed ceiling stays as the prior, and the history lowers it in any unit:
@@ -204,3 +202,17 @@ No rule without the name can have both the bound for tokens and the speed for cr
 The first row slowed every budget in dollars, and no test of tokens needs that, so fractions kept the history and take 158. The second row is
 the price, and a known issue. A ceiling of 10,000 for every whole number would take 10,000 latencies in the second row. A history with a larger scale would take about
 2,000, by calculation, and would lower the ceiling of tokens in long runs. The ceiling of tokens is now below 10,000 only while no call has cost 10.
+
+### The name returned
+
+The second row was a regression of 15 times, and we looked for a rule without the name that avoids it. None exists. The bound for tokens allows 83 calls in flight
+after 25,000 calls of cost 1, and the speed for credits needs a mean of 320 after the same history. These were rejected on paper:
+
+| Option | Objection |
+| --- | --- |
+| The history lowers every ceiling | After a night of calls of 50 tokens, the ceiling is 500, below an ordinary prompt. |
+| Equal costs are a flat price, and a cost below 10 is no count of tokens | Both are guesses of the unit, and worse ones than the name. |
+| The history counts only if the budget covers the rest of the run | A budget that is raised in parts stays slow, and the bound for tokens is still lost. |
+
+So the history lowers the ceiling of every total except tokens, whose scale is known. The second row takes 217 and 191 latencies again. A jump from 1 credit
+to 1,000 after 25,000 calls passes the budget again, and is a known issue. The guess that a fast call is free stays deleted.

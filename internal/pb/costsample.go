@@ -1,6 +1,9 @@
 package pb
 
-import "math"
+import (
+	"math"
+	"strings"
+)
 
 // AddPaidResponse records a response that reported a positive amount.
 func (sample *CostSample) AddPaidResponse(amount float64) {
@@ -21,21 +24,24 @@ const (
 	MaxExcessCalls = 8
 	// MaxAssumedCost is a long prompt in tokens.
 	MaxAssumedCost = 10_000
-	// A call is assumed to cost at most countCostMargin times the highest count so far, since that can be as low as 1.
-	countCostMargin = 1000
-	// A fraction is a price, which follows whole prompts. After n calls its margin is priceMarginScale/n, within these.
-	minPriceMargin, maxPriceMargin, priceMarginScale = 10, 100, 1e6
+	// After n calls at the highest cost, a call is assumed to cost at most marginScale/n times that, or minMargin times.
+	marginScale, minMargin = 1e6, 10
+	// A fraction is a price, which follows whole prompts from the first call on.
+	maxPriceMargin = 100
 )
 
-// ComputeCostCeiling returns a cost that no call under an estimated budget is assumed to exceed.
+// ComputeCostCeiling returns a cost that no call under an estimated budget is assumed to exceed. The history lowers it,
+// unless the unit is known: no number of short prompts rules out a long one.
 func (model *Model) ComputeCostCeiling(spending Spending) float64 {
 	highestCost := max(spending.GetUnknownCost(), spending.Sample.GetHighestCost())
 	ceiling := max(MaxAssumedCost, float64(model.GetOpenai().GetMaxTokens()))
-	if reported := spending.Sample.GetHighestCost(); reported != math.Trunc(reported) {
-		margin := min(max(minPriceMargin, priceMarginScale*highestCost/spending.Total), maxPriceMargin)
+	if spending.Total > 0 && !strings.Contains(strings.ToLower(spending.Name), "token") {
+		// Free calls add nothing to n, and one expensive call cancels many cheap ones.
+		margin := max(minMargin, marginScale*highestCost/spending.Total)
+		if reported := spending.Sample.GetHighestCost(); reported != math.Trunc(reported) {
+			margin = min(margin, maxPriceMargin)
+		}
 		ceiling = min(ceiling, margin*highestCost)
-	} else if reported > 0 {
-		ceiling = min(ceiling, countCostMargin*highestCost)
 	}
 	return max(highestCost, ceiling)
 }

@@ -12,7 +12,6 @@ import (
 	"pgregory.net/rapid"
 
 	"outstep/internal/pb"
-	"outstep/test/fixtures/knownbug"
 )
 
 type usageMap = map[string]float64
@@ -118,15 +117,24 @@ func (spender *spender) countLatencies(getCost func(round int) float64) (roundCo
 	return roundCount
 }
 
-func TestTheCallsInFlightDependOnTheCostsAndNotOnTheName(t *testing.T) {
+func TestAJumpToTheCeilingPassesTheBudgetByFewCalls(t *testing.T) {
 	const affordableCount = 80_000
-	for cost, ceiling := range map[float64]float64{1.0 / 1024: 100.0 / 1024, 1: 1000, 64: 10_000, 20_000: 20_000} {
-		for _, name := range []string{"tokens", "credits"} {
-			spender := newSpender(2000, &pb.Model{Budget: usageMap{name: affordableCount * cost}})
-			spender.saveSteps(1000, usageMap{name: cost})
-			expectedCount := min(2000, (affordableCount-1000)*cost/ceiling)
-			assert.InDelta(t, expectedCount, spender.startCalls(), 1, "%v %s", cost, name)
-		}
+	for _, test := range []struct {
+		name                     string
+		cost, callCount, ceiling float64
+	}{
+		{"dollars", 1.0 / 1024, 1000, 100.0 / 1024}, {"dollars", 1.0 / 1024, 50_000, 20.0 / 1024},
+		{"credits", 1, 50, 10_000}, {"credits", 1, 1000, 1000}, {"credits", 1, 50_000, 20},
+		{"credits", 64, 1000, 10_000}, {"credits", 20_000, 1000, 20_000},
+		{"tokens", 1, 1000, 10_000}, {"tokens", 64, 50_000, 10_000}, {"tokens", 20_000, 1000, 20_000},
+	} {
+		limit := affordableCount * test.cost
+		spender := newSpender(2000, &pb.Model{Budget: usageMap{test.name: limit}})
+		spender.saveSteps(int(test.callCount), usageMap{test.name: test.cost})
+		expectedCount := min(2000, (limit-test.callCount*test.cost)/test.ceiling)
+		assert.InDelta(t, expectedCount, spender.startCalls(), 1, test)
+		spender.saveUntilPaused(t, usageMap{test.name: test.ceiling})
+		assert.Less(t, spender.progress.Usage[test.name], limit+minTrialCalls*test.ceiling, test)
 	}
 }
 
@@ -138,14 +146,10 @@ func countSteadyLatencies(t *testing.T, cost float64) int {
 	return roundCount
 }
 
-func TestASteadyHistoryAdmitsManyCallsUnderAPriceOrALargeCount(t *testing.T) {
-	for _, cost := range []float64{1.0 / 1024, 4096} {
+func TestASteadyHistoryAdmitsManyCallsInAnyUnit(t *testing.T) {
+	for _, cost := range []float64{1.0 / 1024, 1, 8, 4096} {
 		assert.Less(t, countSteadyLatencies(t, cost), 250, "cost %v", cost)
 	}
-}
-
-func TestASteadyHistoryAdmitsManyCallsUnderASmallCount(t *testing.T) {
-	require.Less(knownbug.ExpectFailure(t), max(countSteadyLatencies(t, 1), countSteadyLatencies(t, 8)), 250)
 }
 
 func TestADeclaredMaximumAdmitsManyCallsInAnyUnit(t *testing.T) {
