@@ -2,7 +2,7 @@
 //
 // "sweep workers" runs many workers in one process. Each has its own connections to the servers, as a worker process
 // has. "sweep measure" submits one run of a stub scenario for each seed, reports the rate, fairness and stability
-// of the cluster, and checks every record against lockstep.
+// of the cluster, and checks every record against lockstep. "sweep studio" is the same with larger defaults.
 package main
 
 import (
@@ -34,7 +34,9 @@ func main() {
 	flags.StringSliceVar(&cluster.servers, "servers", nil, "the cluster's servers, as `HOST:PORT,...`")
 	flags.BoolVar(&cluster.security.AllowPlaintext, "allow-plaintext", false, "allow unencrypted traffic off loopback")
 	cobra.CheckErr(root.MarkPersistentFlagRequired("servers"))
-	root.AddCommand(newWorkersCommand(cluster), newMeasureCommand(cluster))
+	root.AddCommand(newWorkersCommand(cluster),
+		newMeasureCommand(cluster, "measure", "Measure concurrent runs and check every record", measureDefaults),
+		newMeasureCommand(cluster, "studio", "Measure 1,000 uneven runs in 50 groups for ten minutes", studioDefaults))
 	if root.ExecuteContext(context.Background()) != nil {
 		os.Exit(1)
 	}

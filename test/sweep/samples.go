@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,9 +16,14 @@ import (
 	"outstep/internal/cli/client"
 	"outstep/internal/contexts"
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/transport"
 )
 
-const metricsTimeout = 10 * time.Second
+const (
+	metricsTimeout         = 5 * time.Second
+	completionPollInterval = 100 * time.Millisecond
+	busyMetric             = "outstep_coordinator_busy_seconds_total"
+)
 
 // latencies holds the durations of requests of one kind, which may be concurrent.
 type latencies struct {
@@ -55,6 +63,32 @@ func sampleRuns(ctx context.Context, runs []bench.Config) ([]runSample, error) {
 	})
 }
 
+// countSavedCalls returns the number of saved steps that took a call.
+func countSavedCalls(samples []runSample) (count int64) {
+	for _, sample := range samples {
+		count += sample.SavedSteps - sample.IdleSteps
+	}
+	return count
+}
+
+func waitForRuns(ctx context.Context, runs []bench.Config) error {
+	return forEachRun(runs, func(_ int, run bench.Config) error { return waitForCompletion(ctx, run) })
+}
+
+func waitForCompletion(ctx context.Context, run bench.Config) error {
+	for {
+		status, err := run.Target.GetStatus(ctx)
+		switch {
+		case err != nil || status.State == api.StateCompleted:
+			return err
+		case status.State != api.StateRunning:
+			return fmt.Errorf("run %s is %s: %s", status.ID, status.State, status.Reason)
+		case !contexts.Sleep(ctx, completionPollInterval):
+			return context.Cause(ctx)
+		}
+	}
+}
+
 func formatStubURL(address string) string { return "http://" + address + "/step" }
 
 // sumStubStatistics sets only the counts of calls.
@@ -71,28 +105,32 @@ func sumStubStatistics(ctx context.Context, addresses []string) (total stub.Stat
 	return total, nil
 }
 
-// printCallRates reads the stubs, so it adds no load to the servers and also works while they fail.
-func printCallRates(ctx context.Context, stubs []string, interval time.Duration) {
-	var previous stub.Statistics
-	var previousTime time.Time
-	for ; ctx.Err() == nil; contexts.Sleep(ctx, interval) {
-		current, err := sumStubStatistics(ctx, stubs)
-		if err != nil {
-			continue
-		}
-		if !previousTime.IsZero() {
-			log.Printf("%.0f calls/s, %d open",
-				float64(current.CallCount-previous.CallCount)/time.Since(previousTime).Seconds(), current.OpenCount)
-		}
-		previous, previousTime = current, time.Now()
-	}
-}
-
 // serverSample has no metrics if its server did not answer.
 type serverSample struct {
 	address string
 	time    time.Time
-	metrics map[string]float64
+	// metrics is summed over labels. loopSeconds has busyMetric for each set of labels, which is a scheduling loop.
+	metrics, loopSeconds map[string]float64
+}
+
+func sampleServer(ctx context.Context, address string, security transport.Security) (serverSample, error) {
+	sample := serverSample{address: address, loopSeconds: map[string]float64{}}
+	server, err := client.New([]string{address}, security)
+	if err != nil {
+		return sample, err
+	}
+	sample.metrics, err = bench.ReadMetrics(ctx, func(ctx context.Context, path string) ([]byte, error) {
+		body, err := server.GetBody(ctx, path)
+		sample.time = time.Now()
+		for line := range strings.Lines(string(body)) {
+			if series, ok := strings.CutPrefix(line, busyMetric); ok {
+				labels, value, _ := strings.Cut(strings.TrimSpace("."+series), " ")
+				sample.loopSeconds[labels], _ = strconv.ParseFloat(value, 64)
+			}
+		}
+		return body, err
+	})
+	return sample, err
 }
 
 func sampleServers(ctx context.Context, cluster *clusterFlags) []serverSample {
@@ -102,48 +140,67 @@ func sampleServers(ctx context.Context, cluster *clusterFlags) []serverSample {
 	var group sync.WaitGroup
 	for index, address := range cluster.servers {
 		group.Go(func() {
-			var metrics map[string]float64
-			server, err := client.New([]string{address}, cluster.security)
-			if err == nil {
-				metrics, err = bench.ReadMetrics(ctx, server.GetBody)
-			}
-			if err != nil {
+			var err error
+			if samples[index], err = sampleServer(ctx, address, cluster.security); err != nil {
 				log.Printf("read the metrics of server %s: %v", address, err)
 			}
-			samples[index] = serverSample{address, time.Now(), metrics}
 		})
 	}
 	group.Wait()
 	return samples
 }
 
-// visitIncreases calls visit for each server whose two samples come from the same process.
-func visitIncreases(
-	before, after []serverSample, visit func(address string, seconds float64, getIncrease func(name string) float64),
-) {
+// serverInterval has two samples of the same process.
+type serverInterval struct{ first, last serverSample }
+
+// listIntervals leaves out the servers that were down or have restarted.
+func listIntervals(before, after []serverSample) (intervals []serverInterval) {
 	for index, last := range after {
-		first := before[index]
-		getIncrease := func(name string) float64 { return last.metrics[name] - first.metrics[name] }
-		if first.metrics == nil || last.metrics == nil || getIncrease("process_start_time_seconds") > 1 {
+		interval := serverInterval{before[index], last}
+		hasRestarted := interval.getIncrease("process_start_time_seconds") > 1
+		if interval.first.metrics == nil || last.metrics == nil || hasRestarted {
 			log.Printf("server %s was down or has restarted", last.address)
 			continue
 		}
-		visit(last.address, last.time.Sub(first.time).Seconds(), getIncrease)
+		intervals = append(intervals, interval)
 	}
+	return intervals
+}
+
+func (interval serverInterval) getIncrease(name string) float64 {
+	return interval.last.metrics[name] - interval.first.metrics[name]
+}
+
+func (interval serverInterval) getSeconds() float64 {
+	return interval.last.time.Sub(interval.first.time).Seconds()
+}
+
+func (interval serverInterval) getCoreCount() float64 {
+	return interval.getIncrease("process_cpu_seconds_total") / interval.getSeconds()
+}
+
+// listBusyPercentages has an element for each loop that has run on the server.
+func (interval serverInterval) listBusyPercentages() (percentages []float64) {
+	for _, labels := range slices.Sorted(maps.Keys(interval.last.loopSeconds)) {
+		if seconds := interval.last.loopSeconds[labels] - interval.first.loopSeconds[labels]; seconds > 0 {
+			percentages = append(percentages, 100*seconds/interval.getSeconds())
+		}
+	}
+	return percentages
 }
 
 func printServerLoads(before, after []serverSample, stepRate float64) {
-	visitIncreases(before, after, func(address string, seconds float64, getIncrease func(string) float64) {
-		coreCount := getIncrease("process_cpu_seconds_total") / seconds
-		log.Printf("window: server %s: %.2f cores, %.0f µs a step; coordinator %.0f%% busy", address,
-			coreCount, 1e6*coreCount/stepRate, 100*getIncrease("outstep_coordinator_busy_seconds_total")/seconds)
-	})
+	for _, interval := range listIntervals(before, after) {
+		log.Printf("window: server %s: %.2f cores, %.0f µs a step; loops %.0f%% busy", interval.last.address,
+			interval.getCoreCount(), 1e6*interval.getCoreCount()/stepRate, interval.listBusyPercentages())
+	}
 }
 
 func printIncidents(before, after []serverSample) {
-	visitIncreases(before, after, func(address string, _ float64, getIncrease func(string) float64) {
-		log.Printf("in total: server %s: %.0f elections won, %.0f sessions timed out, %.0f calls lost", address,
-			getIncrease("outstep_raft_elections_won_total"), getIncrease("outstep_coordinator_silent_sessions_total"),
-			getIncrease("outstep_coordinator_lost_calls_total"))
-	})
+	for _, interval := range listIntervals(before, after) {
+		log.Printf("in total: server %s: %.0f elections won, %.0f sessions timed out, %.0f calls lost",
+			interval.last.address, interval.getIncrease("outstep_raft_elections_won_total"),
+			interval.getIncrease("outstep_coordinator_silent_sessions_total"),
+			interval.getIncrease("outstep_coordinator_lost_calls_total"))
+	}
 }
