@@ -48,9 +48,6 @@ func (flags *benchScenarioFlags) loadScenario(path string) (*scenario.Scenario, 
 		return nil, newInputError(
 			"%s: a benchmark needs model.kind stub, at least one step, and agents instead of from", path)
 	}
-	if loaded.Inputs != nil {
-		return nil, newInputError("%s: a benchmark cannot have inputs", path)
-	}
 	if flags.agentCount == 0 {
 		return loaded, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
 
 	"outstep/internal/analysis/planner"
@@ -39,7 +40,7 @@ func isUsedByPlan(key string, loaded *scenario.Scenario, hasPilot bool) bool {
 		return isWithin("seed", "steps", "world", "radius", "max_speed", "metric", "max_skew", "max_neighbors",
 			"agents", "from.step", "model.kind", "model.timeout", "model.max_calls_per_second",
 			"model.max_concurrent_calls", "model.calls_per_endpoint", "model.hedging", "model.prediction",
-			"model.dispatch_order", "lookahead", "message_delay", "counter_names", "max_agents")
+			"model.dispatch_order", "lookahead", "message_delay", "counter_names", "max_agents", "inputs")
 	}
 }
 
@@ -67,9 +68,6 @@ func generateTrace(command *cobra.Command, loaded *scenario.Scenario) (*workload
 	if loaded.From != nil || command.Flags().Changed("servers") || command.Flags().Changed("data-dir") {
 		return nil, newInputError("--run-id is required with --servers, --data-dir or a scenario that has from")
 	}
-	if loaded.Inputs != nil {
-		return nil, newInputError("a plan cannot cover a scenario with inputs")
-	}
 	if count := int64(spec.AgentCount) * int64(spec.Steps); count > planner.MaxAgentStepCount {
 		return nil, newInputError("a plan covers at most %s agent steps, got %s; plan a part with --set steps=N",
 			formatCount(planner.MaxAgentStepCount), formatCount(count))
@@ -78,7 +76,11 @@ func generateTrace(command *cobra.Command, loaded *scenario.Scenario) (*workload
 		command.PrintErrln("Assuming the movement, latency and record size of the built-in town. " +
 			"Pass --run-id to use those of an earlier run.")
 	}
-	return workload.GenerateTrace(spec, loaded.Agents)
+	inputs, err := loaded.Inputs.ReadAll()
+	if err != nil {
+		return nil, inputError{err}
+	}
+	return workload.GenerateTrace(spec, loaded.Agents, inputs...)
 }
 
 // minSampleStepCount is the number of steps from which the usage of a fork beyond its pilot is extrapolated.
@@ -95,9 +97,6 @@ func readTrace(
 	spec, err := pilot.GetSpec(ctx, pilot.RunReference)
 	if err != nil {
 		return nil, err
-	}
-	if pilot.InputCount > 0 {
-		return nil, newInputError("run %q has inputs, which plan does not support", pilot.ID)
 	}
 	if pilot.ReusedSteps > 0 {
 		return nil, newInputError("cannot plan from run %q: its reused steps have no latency or usage; "+
@@ -126,6 +125,11 @@ func readTrace(
 		return nil, newMismatchError(fmt.Errorf("an earlier model may have computed every step up to %d", firstStep))
 	}
 	lastStep := min(pilot.MinStep, max(firstStep, plannedStep)+stepCount)
+	if isEqual, err := comparePilotInputs(ctx, pilot, loaded, lastStep); err != nil {
+		return nil, err
+	} else if !isEqual {
+		return nil, newMismatchError(fmt.Errorf("the scenario differs in the inputs up to step %d", lastStep))
+	}
 	recorder := workload.NewRecorder(planned.GetRules(), max(firstStep, lastStep-stepCount), int(spec.AgentCount))
 	selection := api.Selection{FirstStep: firstStep, LastStep: lastStep}
 	usage := planner.NewUsageRecorder(firstStep)
@@ -160,6 +164,31 @@ func getLastStepOfEarlierModels(run *api.RunStatus) world.Step {
 		step = max(step, change.MaxStep+1)
 	}
 	return step
+}
+
+// comparePilotInputs reports whether the scenario lists the pilot's inputs for the steps that both have, up to
+// lastStep. A scenario without a list is assumed to be sent inputs like the pilot's.
+func comparePilotInputs(
+	ctx context.Context, pilot openRun, loaded *scenario.Scenario, lastStep world.Step,
+) (isEqual bool, err error) {
+	if loaded.Inputs == nil {
+		return true, nil
+	}
+	var planned, saved xxhash.Digest
+	buildHasher := func(digest *xxhash.Digest) func(world.ExternalInput) error {
+		digest.Reset()
+		return func(input world.ExternalInput) (err error) {
+			if input.Step > max(pilot.FirstStep, world.Step(loaded.Spec.FirstStep)) && input.Step <= lastStep {
+				_, err = digest.Write(input.AppendJSON(nil))
+			}
+			return err
+		}
+	}
+	if err := loaded.Inputs.Scan(buildHasher(&planned)); err != nil {
+		return false, inputError{err}
+	}
+	err = pilot.ScanInputs(ctx, pilot.RunReference, buildHasher(&saved))
+	return planned.Sum64() == saved.Sum64(), err
 }
 
 // comparePilotAgents describes the first difference between the initial agents of a scenario and of its pilot, or

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -26,11 +27,11 @@ const (
 
 // cluster has no proxy between its processes, which would add to the measured time.
 type cluster struct {
-	b                     *testing.B
-	directory, binaryPath string
-	environment           []string
-	servers, workers      []*process
-	client                *client.Client
+	b                      *testing.B
+	directory, binaryPath  string
+	environment, addresses []string
+	servers, workers       []*process
+	client                 *client.Client
 }
 
 type process struct {
@@ -39,7 +40,7 @@ type process struct {
 	command   *exec.Cmd
 }
 
-func startCluster(b *testing.B, directory string, model *gateway) *cluster {
+func startCluster(b *testing.B, directory string, model *gateway, serverFlags ...string) *cluster {
 	started := &cluster{b: b, directory: directory, binaryPath: filepath.Join(directory, "outstep")}
 	// Its resolver reads the gateway's hosts file, so that the model can move without privileges.
 	output, err := exec.Command("go", "build", "-tags=netgo", "-ldflags=-s -X net.hostsFilePath="+model.hostsPath,
@@ -56,8 +57,10 @@ func startCluster(b *testing.B, directory string, model *gateway) *cluster {
 	}
 	for index, address := range addresses {
 		name := fmt.Sprint("server", index+1)
-		started.servers = append(started.servers, started.addProcess(name, "server", "--id", strconv.Itoa(index+1),
-			"--data-dir", filepath.Join(directory, name), "--listen", address, "--peers", strings.Join(peers, ",")))
+		started.servers = append(started.servers, started.addProcess(name, append([]string{
+			"server", "--id", strconv.Itoa(index + 1), "--data-dir", filepath.Join(directory, name),
+			"--listen", address, "--peers", strings.Join(peers, ","),
+		}, serverFlags...)...))
 	}
 	servers := "--servers=" + strings.Join(addresses, ",")
 	require.NoError(b, started.addProcess("init", "cluster", "init", servers).command.Wait())
@@ -65,9 +68,18 @@ func startCluster(b *testing.B, directory string, model *gateway) *cluster {
 		started.workers = append(started.workers, started.addProcess(fmt.Sprint("worker", index+1),
 			"worker", servers, "--slots", strconv.Itoa(*slotCount), "--allow-plaintext"))
 	}
-	started.client, err = client.New(addresses, transport.Security{Token: clusterToken})
-	require.NoError(b, err)
+	started.addresses = addresses
+	started.client = started.connectClient(clusterToken, 0)
 	return started
+}
+
+// connectClient returns a client with connections of its own. Consecutive indexes prefer different servers.
+func (cluster *cluster) connectClient(token string, index int) *client.Client {
+	index %= serverCount
+	connected, err := client.New(slices.Concat(cluster.addresses[index:], cluster.addresses[:index]),
+		transport.Security{Token: token})
+	require.NoError(cluster.b, err)
+	return connected
 }
 
 func (cluster *cluster) addProcess(name string, arguments ...string) *process {

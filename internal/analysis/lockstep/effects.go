@@ -170,8 +170,12 @@ func (effects *Effects) isDue(message *Message) bool {
 // HasDueMessage reports whether a call of the agent would have a message in its inbox, or an input.
 func (effects *Effects) HasDueMessage(agent world.AgentIndex) bool {
 	mailbox := effects.mailboxes[agent]
-	return len(mailbox) > 0 && effects.isDue(&mailbox[0]) ||
-		effects.inputs.hasDueInput(effects.ids[agent], effects.step)
+	return len(mailbox) > 0 && effects.isDue(&mailbox[0]) || effects.HasDueInput(agent)
+}
+
+// HasDueInput reports whether a call of the agent would receive an external input.
+func (effects *Effects) HasDueInput(agent world.AgentIndex) bool {
+	return effects.inputs.hasDueInput(effects.ids[agent], effects.step)
 }
 
 // GetInbox returns the messages that a call of the agent receives. backlog is the first due one that does not fit,

@@ -228,6 +228,7 @@ func (generator *Generator) recordPopulation() *Trace {
 	spec := generator.spec
 	firstStep := world.Step(spec.GetFirstStep())
 	config, _ := stub.NewReference("", spec) // NewGenerator has parsed the same header.
+	config.Inputs = generator.inputs
 	population := lockstep.NewPopulation(config, lockstep.BuildInitialRecords(firstStep, generator.agents))
 	recorder := NewRecorder(spec.GetRules(), firstStep, 0)
 	for step := firstStep; ; step++ {

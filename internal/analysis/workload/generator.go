@@ -16,15 +16,16 @@ import (
 type Generator struct {
 	spec      *pb.RunSpec
 	agents    []world.Agent
+	inputs    []world.ExternalInput
 	town      *town.Town
 	residents []town.Resident
 }
 
 // NewGenerator takes the initial states in id order. If the spec has no stub
 // parameters, the agents behave as in the default town.
-func NewGenerator(spec *pb.RunSpec, agents []world.Agent) (*Generator, error) {
+func NewGenerator(spec *pb.RunSpec, agents []world.Agent, inputs ...world.ExternalInput) (*Generator, error) {
 	generator := &Generator{
-		spec, agents, town.New(spec.GetRules(), town.NewSettings()), make([]town.Resident, len(agents)),
+		spec, agents, inputs, town.New(spec.GetRules(), town.NewSettings()), make([]town.Resident, len(agents)),
 	}
 	for index := range agents {
 		generator.residents[index] = town.NewResident(spec.Seed, agents[index].ID)
@@ -71,6 +72,7 @@ type generatorState struct {
 
 func (state *generatorState) initializeEffects(initial *Frame) {
 	config := lockstep.NewConfig("", state.spec)
+	config.Inputs = state.inputs
 	state.wakeTest.Effects = lockstep.NewEffects(&config, state.agents)
 	for agent, attributes := range state.wakeTest.Effects.GetAllAttributes() {
 		initial.addEffects(CallEffects{Agent: world.AgentIndex(agent), Attributes: attributes})
@@ -103,7 +105,7 @@ func (state *generatorState) encodeEffects(agent world.AgentIndex, action *town.
 func (state *generatorState) applyEffects(frame *Frame) {
 	effects := state.wakeTest.Effects
 	defer effects.EndStep()
-	if state.callEffects == nil && effects.GetAllAttributes() == nil {
+	if state.callEffects == nil && effects.GetAllAttributes() == nil && len(state.inputs) == 0 {
 		return
 	}
 	for agent := range world.AgentIndex(len(frame.Kinds)) {
@@ -188,7 +190,7 @@ func (state *generatorState) classifyStep(
 			return test.HasNewPublic[neighbor]
 		})
 	}
-	return getStepKind(situation.Step, isIdle, period)
+	return getStepKind(situation.Step, isIdle, test.Effects.HasDueInput(agent), period)
 }
 
 // GenerateTrace returns all frames.
@@ -205,9 +207,9 @@ func (generator *Generator) GenerateTrace() *Trace {
 	return trace
 }
 
-// GenerateTrace returns the trace of NewGenerator(spec, agents).
-func GenerateTrace(spec *pb.RunSpec, agents []world.Agent) (*Trace, error) {
-	generator, err := NewGenerator(spec, agents)
+// GenerateTrace returns the trace of NewGenerator for the same arguments.
+func GenerateTrace(spec *pb.RunSpec, agents []world.Agent, inputs ...world.ExternalInput) (*Trace, error) {
+	generator, err := NewGenerator(spec, agents, inputs...)
 	if err != nil {
 		return nil, err
 	}

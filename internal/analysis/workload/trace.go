@@ -16,7 +16,8 @@ import (
 // StepKind tells how an agent step is computed.
 type StepKind uint8
 
-// The kinds of steps. A WakingCall is a step that an idle period covers, but whose input ends that period.
+// The kinds of steps. A WakingCall is a step that an idle period covers, but whose neighbors or inbox end that period.
+// An external input is known before its step, so a trace ends the period there and has a Call.
 const (
 	Call StepKind = iota
 	WakingCall
@@ -32,7 +33,7 @@ const (
 func (kind StepKind) IsIdle() bool { return kind >= IdleUntilChange }
 
 // getStepKind takes the period that the agent declared last before step.
-func getStepKind(step world.Step, isIdle bool, period *world.IdlePeriod) StepKind {
+func getStepKind(step world.Step, isIdle, hasInput bool, period *world.IdlePeriod) StepKind {
 	switch {
 	case isIdle && period.NeverWakes():
 		return IdleNeverWaking
@@ -40,7 +41,7 @@ func getStepKind(step world.Step, isIdle bool, period *world.IdlePeriod) StepKin
 		return IdleUntilMessage
 	case isIdle:
 		return IdleUntilChange
-	case period.Covers(step):
+	case period.Covers(step) && !hasInput:
 		return WakingCall
 	default:
 		return Call
@@ -181,7 +182,7 @@ func (recorder *Recorder) fillFrame(record *world.Record) {
 	frame.Positions[record.Agent], frame.PublicSteps[record.Agent] = record.Position, record.Public.Step
 	frame.LatencyMicroseconds[record.Agent] = uint32(min(record.Latency.Microseconds(), math.MaxUint32))
 	period := &recorder.periods[record.Agent]
-	frame.Kinds[record.Agent] = getStepKind(record.Step, record.IsSpan(), period)
+	frame.Kinds[record.Agent] = getStepKind(record.Step, record.IsSpan(), record.Inputs != world.InputReceipt{}, period)
 	if !record.IsSpan() || record.Step == trace.FirstStep {
 		recorder.addEffects(record)
 	}

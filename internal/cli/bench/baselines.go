@@ -16,7 +16,7 @@ func compareBaselines(ctx context.Context, config Config, report *Report) error 
 	if !report.hasBaselines() {
 		return nil
 	}
-	generator, err := workload.NewGenerator(config.Scenario.Spec, config.Scenario.Agents)
+	generator, err := workload.NewGenerator(config.Scenario.Spec, config.Scenario.Agents, config.Inputs...)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,8 @@ type Config struct {
 	RunName string
 	// Scenario has at least one step and its own agents. Run releases their values once it has checked them.
 	Scenario *scenario.Scenario
+	// Inputs has all inputs of the run, with their indexes.
+	Inputs []world.ExternalInput
 	// StubURLs reaches, once each, every stub that the workers call. These stubs serve no other run.
 	StubURLs []string
 	// SlotCount is the total of all workers.

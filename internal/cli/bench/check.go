@@ -25,8 +25,14 @@ func CheckRecords(ctx context.Context, config Config) error {
 	return visitCheckedRecords(ctx, config, func(*world.Record) {})
 }
 
-func visitCheckedRecords(ctx context.Context, config Config, visit func(*world.Record)) error {
+func (config Config) buildReference() (lockstep.Config, error) {
 	reference, err := stub.NewReference(config.RunName, config.Scenario.Spec)
+	reference.Inputs = config.Inputs
+	return reference, err
+}
+
+func visitCheckedRecords(ctx context.Context, config Config, visit func(*world.Record)) error {
+	reference, err := config.buildReference()
 	if err != nil {
 		return err
 	}
@@ -103,7 +109,7 @@ func measureScans(ctx context.Context, config Config, report *Report) error {
 	report.CheckedRecordCount = report.countAgentSteps() + int64(max(report.AgentCount, report.IDCount))
 	report.CheckSeconds = time.Since(startTime).Seconds()
 	report.SlotTime, report.CallLatency = report.slots.computeSlotTime(), summarizeSamples(report.slots.latencies)
-	reference, err := stub.NewReference(config.RunName, config.Scenario.Spec)
+	reference, err := config.buildReference()
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"outstep/internal/cli/client"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/contexts"
+	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
@@ -18,6 +19,10 @@ import (
 func NewConfig(
 	ctx context.Context, connection *client.Client, runName string, loaded *scenario.Scenario, workerCount int,
 ) (Config, error) {
+	inputs, err := loaded.Inputs.ReadAll()
+	if err != nil {
+		return Config{}, err
+	}
 	startTime := time.Now()
 	for contexts.Sleep(ctx, minStatusInterval) {
 		cluster, err := connection.GetCluster(ctx)
@@ -28,7 +33,7 @@ func NewConfig(
 		if hasLeaders && cluster.WorkerCount >= workerCount {
 			return Config{
 				Target: &clusterTarget{connection, api.RunReference{ID: runName}, loaded}, RunName: runName,
-				Scenario:    loaded,
+				Scenario: loaded, Inputs: inputs,
 				ServerCount: len(cluster.Nodes), ShardCount: len(cluster.Shards),
 				ReplicaCount: len(cluster.Shards[0].Replicas),
 				WorkerCount:  cluster.WorkerCount, SlotCount: cluster.SlotCount,
@@ -50,7 +55,8 @@ type clusterTarget struct {
 }
 
 func (target *clusterTarget) SubmitRun(ctx context.Context) error {
-	submission, err := target.client.SubmitRun(ctx, target.run.ID, target.loaded.Spec, target.loaded.Agents, false)
+	submission, err := target.client.SubmitRunWithScans(ctx, target.run.ID,
+		&pb.SubmitRequest{Spec: target.loaded.Spec}, target.loaded.Agents, nil, target.loaded.Inputs.Scan)
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func measureDispatch(ctx context.Context, config Config, report *Report) error {
 	}
 	spec := proto.CloneOf(config.Scenario.Spec)
 	spec.Steps = int32(getLastTimedStep(spec))
-	trace, err := workload.GenerateTrace(spec, config.Scenario.Agents)
+	trace, err := workload.GenerateTrace(spec, config.Scenario.Agents, config.Inputs...)
 	if err != nil {
 		return err
 	}

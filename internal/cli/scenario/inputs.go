@@ -64,9 +64,22 @@ func (list *InputList) CheckRecipients(isValid func(*world.ExternalInput) bool) 
 	})
 }
 
-// Scan passes the inputs to visit, in order.
+// Scan passes the inputs to visit, in order. list may be nil.
 func (list *InputList) Scan(visit func(world.ExternalInput) error) error {
+	if list == nil {
+		return nil
+	}
 	return list.scanLines(func(_ int, input world.ExternalInput) error { return visit(input) })
+}
+
+// ReadAll returns the inputs with the indexes that a new run gives them. list may be nil.
+func (list *InputList) ReadAll() (inputs []world.ExternalInput, err error) {
+	err = list.Scan(func(input world.ExternalInput) error {
+		input.Index = int32(len(inputs))
+		inputs = append(inputs, input)
+		return nil
+	})
+	return inputs, err
 }
 
 func (list *InputList) scanLines(visit func(line int, input world.ExternalInput) error) error {

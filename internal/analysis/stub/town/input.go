@@ -36,6 +36,13 @@ func (input *Input) CountNeighbors() int {
 	return bytes.Count(neighbors, []byte(neighborPrefix))
 }
 
+// findFirstNeighbor returns the lowest id of a neighbor, or "". The ids of children precede generated ones.
+func (input *Input) findFirstNeighbor() string {
+	_, neighbors, _ := bytes.Cut(input.states, []byte(neighborsPrefix+neighborPrefix+`"`))
+	id, _, _ := bytes.Cut(neighbors, []byte(`"`))
+	return string(id)
+}
+
 // readStates fills in the fields that only a Routine needs. It searches for the exact bytes that a worker
 // and formatPublic write. They cannot occur within a JSON string, where every quote is escaped.
 func (input *Input) readStates() {

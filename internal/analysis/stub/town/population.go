@@ -1,6 +1,10 @@
 package town
 
-import "outstep/internal/world"
+import (
+	"cmp"
+
+	"outstep/internal/world"
+)
 
 // Population has the shares of the calls that spawn one child, and that remove their agent. Both need max_agents.
 type Population struct {
@@ -29,6 +33,10 @@ func (town *Town) applyPopulation(response *Response, input *Input) {
 	}
 	if response.IsRemoved = key.derive(1).drawFraction() < shares.RemovalShare; response.IsRemoved {
 		response.Idle = world.IdlePeriod{}
+	}
+	// Only the request can supply the id of another agent's child.
+	if response.Remote != nil && len(response.Remote.Recipients) > 0 && key.derive(2).drawFraction() < 0.5 {
+		response.Remote.Recipients[0] = cmp.Or(input.findFirstNeighbor(), response.Remote.Recipients[0])
 	}
 }
 

@@ -185,13 +185,13 @@ func (town *Town) ComputeResponse(input Input) Response {
 		speech = composeSpeech(randomKey(input.Digest))
 		response.Public = formatPublic(speech, input.Step)
 	}
+	if town.HasBirths() { // This reads the request, which extendMemory overwrites.
+		town.applyPopulation(&response, &input)
+	}
 	if town.settings.Routine.MemoryBytesPerStep > 0 {
 		response.Private = town.extendMemory(input, speech)
 	} else if town.settings.Private == PrivateChanging && !town.isIdle(input.Resident, input.Step) {
 		response.Private = town.formatPrivate(randomKey(input.Digest))
-	}
-	if town.HasBirths() {
-		town.applyPopulation(&response, &input)
 	}
 	return response
 }
