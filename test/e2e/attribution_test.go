@@ -82,6 +82,7 @@ func TestLastingRejectionsPauseOnlyForOneStepOrAnExhaustedQuota(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{WorkerCount: 1, SlotCount: 64})
 	submitRun := func(status int, body string, isRejected func(*call) bool) *run {
 		model := startModel(t, func(call *call) {
+			call.delayReplay()
 			if isRejected(call) {
 				call.sendResponse(status, body)
 			} else {

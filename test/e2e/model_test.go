@@ -50,6 +50,14 @@ func (call *call) waitForRelease(release <-chan struct{}) {
 	}
 }
 
+// delayReplay is for a model that fails a step with an error or a rejection. On a busy machine, its first calls can
+// take over 100 ms. An immediate replay then seems cached, so it is no witness, and the next has another seed.
+func (call *call) delayReplay() {
+	if call.request.Header.Get("Outstep-Attempt-Kind") == "replay" {
+		time.Sleep(300 * time.Millisecond)
+	}
+}
+
 func (call *call) getIdempotencyKey() string { return call.request.Header.Get("Idempotency-Key") }
 
 func respondIdle(call *call) { call.sendResponse(http.StatusOK, `{}`) }

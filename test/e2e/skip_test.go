@@ -45,6 +45,7 @@ func TestStepsThatAlwaysFailAreSkippedUpToTheLimitAlsoAfterARestart(t *testing.T
 	isFaulty := func(call *call) bool { return call.Agent.ID == "a01" && (call.Step == 3 || call.Step == 5) }
 	var isRepaired atomic.Bool
 	model := startModel(t, func(call *call) {
+		call.delayReplay()
 		if isFaulty(call) && !isRepaired.Load() {
 			call.sendResponse([]int{3: http.StatusInternalServerError, 5: http.StatusOK}[call.Step], "no action")
 		} else {

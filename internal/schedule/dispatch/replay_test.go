@@ -103,6 +103,23 @@ func TestARejectedStepOfACrowdPausesTheRunAlsoAfterAFailover(t *testing.T) {
 	}
 }
 
+func TestReplaysChangeTheirSeedOnlyAfterOneThatMayBeCached(t *testing.T) {
+	for latency, expected := range map[time.Duration]bool{time.Second: false, 20 * time.Millisecond: true} {
+		service := newServiceWithRejectedLaggard(t)
+		var seedChanges []bool
+		service.addFault(buildResponder(latency, pb.Outcome_OUTCOME_SUCCEEDED), func(start Start) bool {
+			if start.IsReplay {
+				seedChanges = append(seedChanges, start.ChangesSeed)
+			}
+			return start.IsReplay
+		})
+		service.serveCalls(12 * time.Minute)
+		require.False(t, seedChanges[0], "replay latency %v", latency)
+		require.NotEmpty(t, seedChanges[1:])
+		require.NotContains(t, seedChanges[1:], !expected, "replay latency %v", latency)
+	}
+}
+
 func (service *service) answerReplaysFromCache() {
 	respond := service.respond
 	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
