@@ -36,3 +36,7 @@ The small run preceded [the fix for late reports](slowdowns-and-random-rejection
 A run of 8 agents and 40 steps streamed through LiteLLM 1.117.1 with its cache on, once, from a mock model that always failed one step. The mock had outages of 8 s
 with 503, 401, 429 and 500, and the gateway was killed. The run needed no command, skipped only that step, and had the 328 public records of a direct run. The
 first success came 0.5 to 6.5 s after each fault.
+
+## The living town
+
+A question for a separate, idle machine: how near its lower bound does the town stay with births, guessed inboxes, inputs, viewers, skipped steps and the archive at once?
