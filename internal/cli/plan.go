@@ -84,6 +84,7 @@ func newPlanCommand() *cobra.Command {
 			return newInputError("--tick-steps needs a backend without a GPU")
 		}
 		options.Backend, options.StepCount = loaded.Backend, int(loaded.Spec.Steps-loaded.Spec.FirstStep)
+		options.MaxAgents = int(loaded.Spec.MaxAgents)
 		options.Prices, err = parsePrices(*prices)
 		if err != nil {
 			return err

@@ -18,6 +18,10 @@ func printPlan(writer io.Writer, plan *planner.Plan, settings backend.Settings) 
 			100*float64(plan.IdleStepCount)/float64(plan.CountAgentSteps()))
 	}
 	printExtrapolation(writer, plan.SimulatedStepCount, plan.StepCount)
+	if plan.FinalAgentCount != nil {
+		fmt.Fprintf(writer, "By the population's trend, %s agents take the last step.\n\n",
+			formatCount(*plan.FinalAgentCount))
+	}
 	if plan.Notice != "" {
 		fmt.Fprintf(writer, "%s\n\n", plan.Notice)
 	}

@@ -133,6 +133,7 @@ func readTrace(
 	recorder := workload.NewRecorder(planned.GetRules(), max(firstStep, lastStep-stepCount), int(spec.AgentCount))
 	selection := api.Selection{FirstStep: firstStep, LastStep: lastStep}
 	usage := planner.NewUsageRecorder(firstStep)
+	usage.MaxAgents = options.MaxAgents
 	scanSteps := pilot.ScanSteps
 	if spec.HasBirths() {
 		scanSteps = pilot.ScanRecords
@@ -149,6 +150,7 @@ func readTrace(
 	}
 	options.Usage = usage.ExtrapolateUsage(options.StepCount)
 	if plannedStep >= lastStep {
+		options.FirstStepIndex = int(plannedStep - recorder.GetTrace().FirstStep)
 		options.Usage = usage.ExtrapolateLaterUsage(int(plannedStep-firstStep), options.StepCount)
 	}
 	if err := planner.CheckPilotTrace(recorder.GetTrace(), spec.GetRules()); err != nil {

@@ -610,7 +610,7 @@ func TestBenchChecksAStubTownWithBirths(t *testing.T) {
 	path := writeFile(t, directory, "town.yaml", `{seed: 1, steps: 30, world: {width: 5000, height: 5000}, radius: 500,
   max_speed: 100, lookahead: 3, max_agents: 10000, agents: {generate: {count: 40}}, model: {kind: stub, stub: {
     time_scale: 0.001, routine: {day_steps: 24}, city: {rooms: true, message_share: 0.2, news_period: 5},
-    population: {birth_share: 0.1, removal_share: 0.1}}}}`)
+    population: {birth_share: 0.1, removal_share: 0.1}}}, inputs: {list: [{step: 2}, {step: 9, body: 1}]}}`)
 	output := runOutstep(t, "bench", path, "--workers", "1", "--temp-dir", directory)
 	require.Regexp(t, `population +\d{2,} ids`, output)
 	require.Contains(t, output, "records equal lockstep")

@@ -47,8 +47,11 @@ func TestPlanFromASavedRunHasItsIdleStepsAndSize(t *testing.T) {
 	dataDirectory := filepath.Join(directory, "data")
 	path := writeFile(t, directory, "pilot.yaml", `{seed: 1, steps: 60, world: {width: 5000, height: 5000}, radius: 500,
   max_speed: 100, agents: {generate: {count: 30}},
-  model: {kind: stub, stub: {time_scale: 0, venues: 4, routine: {day_steps: 48, memory_bytes_per_step: 400}}}}`)
+  model: {kind: stub, stub: {time_scale: 0, venues: 4, routine: {day_steps: 48, memory_bytes_per_step: 400}}},
+  inputs: {list: [{step: 3}, {step: 24, body: 1}]}}`)
 	runOutstep(t, "run", path, "--data-dir", dataDirectory)
+	startOutstep(t, "plan", path, "--run-id", "pilot", "--data-dir", dataDirectory, "--set", "inputs.list=[{step: 3}]").
+		requireExit(2, "differs in the inputs up to step 60")
 
 	type totals struct {
 		IdleStepCount int `json:"idle_steps"`

@@ -39,8 +39,10 @@ func (service Service) compareOnGPUs(trace *workload.Trace, slotCounts []int) (c
 		capacity := computeCapacity(min(times.SlotCount, times.AgentCount))
 		comparisons = append(comparisons, Comparison{
 			LowerBound: getSeconds(times.LowerBound, capacity), Capacity: capacity,
-			CriticalPath: times.CriticalPath.Seconds() * service.TimeScale,
-			BestLockstep: getSeconds(lockstepTime, computeCapacity(times.AgentCount)), GPULockstep: policy,
+			CriticalPath:   times.CriticalPath.Seconds() * service.TimeScale,
+			WorkSeconds:    getSeconds(0, computeCapacity(times.SlotCount)),
+			ServiceSeconds: getSeconds(0, computeCapacity(service.countMaxCalls())),
+			BestLockstep:   getSeconds(lockstepTime, computeCapacity(times.AgentCount)), GPULockstep: policy,
 		})
 	}
 	return comparisons

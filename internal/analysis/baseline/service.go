@@ -8,6 +8,7 @@ import (
 	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/pb"
+	"outstep/internal/world"
 )
 
 // Service describes what limits a run's calls, apart from its slots.
@@ -22,6 +23,9 @@ func (service Service) CountUsableSlots(slotCount int) int {
 	return min(slotCount, cmp.Or(int(service.Model.GetMaxConcurrentCalls()), slotCount))
 }
 
+// countMaxCalls returns the usable ones of unlimited slots.
+func (service Service) countMaxCalls() int { return service.CountUsableSlots(world.MaxAgentCount) }
+
 // GetTotalCache returns one cache as large as those of all endpoints, which is what perfect affinity makes of them.
 func (service Service) GetTotalCache() backend.Cache {
 	cache := service.Backend.Cache
@@ -35,6 +39,8 @@ func (service Service) GetTotalCache() backend.Cache {
 // baseline is never rejected, never times out and knows every endpoint's condition: no real one would be as fast.
 type Comparison struct {
 	LowerBound, CriticalPath float64
+	// WorkSeconds is the time of the calls if enough are always ready, and ServiceSeconds that on unlimited slots.
+	WorkSeconds, ServiceSeconds float64
 	// These three are 0 on a GPU backend.
 	PinnedLockstep, SharedLockstep, ReversingLockstep float64
 	// BestLockstep is the shortest time of any lockstep in this package. On a GPU backend, GPULockstep describes it.
@@ -69,15 +75,17 @@ func (service Service) CompareTimes(times Times) Comparison {
 	getLatencyFactor := func(hitCount int) float64 {
 		return service.TimeScale * (1 - (1-hitRatio)*float64(hitCount)/callCount)
 	}
-	computeCapacity := func(hitCount int) backend.Capacity {
+	maxCallCount := min(times.SlotCount, times.AgentCount)
+	computeCapacity := func(maxCallCount, hitCount int) backend.Capacity {
 		return backend.ComputeCapacity(service.Backend, backend.Demand{
-			MaxCallCount:      min(times.SlotCount, times.AgentCount),
+			MaxCallCount:      maxCallCount,
 			MaxCallsPerSecond: service.Model.GetMaxCallsPerSecond(),
 			MeanLatency:       times.TotalLatency / time.Duration(callCount), LatencyFactor: getLatencyFactor(hitCount),
 		})
 	}
 	getSeconds := func(duration time.Duration, hitCount int) float64 {
-		return max(duration.Seconds()*service.TimeScale, computeCapacity(hitCount).GetMinSeconds(callCount))
+		return max(duration.Seconds()*service.TimeScale,
+			computeCapacity(maxCallCount, hitCount).GetMinSeconds(callCount))
 	}
 	hits := times.hitCounts
 	return Comparison{
@@ -88,7 +96,9 @@ func (service Service) CompareTimes(times Times) Comparison {
 		ReversingLockstep: getSeconds(times.ReversingLockstep, hits.reversingLockstep),
 		BestLockstep: min(getSeconds(min(times.PinnedLockstep, times.SharedLockstep), hits.lockstep),
 			getSeconds(min(times.ReversingLockstep, times.LongestFirstLockstep), hits.reversingLockstep)),
-		Capacity:           computeCapacity(hits.lowerBound),
+		Capacity:           computeCapacity(maxCallCount, hits.lowerBound),
+		WorkSeconds:        computeCapacity(times.SlotCount, hits.lowerBound).GetMinSeconds(callCount),
+		ServiceSeconds:     computeCapacity(service.countMaxCalls(), hits.lowerBound).GetMinSeconds(callCount),
 		sweepLatencyFactor: getLatencyFactor(hits.lockstep), minSweepSeconds: getSeconds(0, hits.lockstep),
 	}
 }

@@ -55,7 +55,7 @@ func BuildGPUPlan(ctx context.Context, trace *workload.Trace, options Options, g
 		StepCount: max(options.StepCount, simulatedStepCount), SimulatedStepCount: simulatedStepCount,
 		Forecasts: make([]GPUForecast, len(gpuCounts)*len(options.SlotCounts)),
 	}
-	factor := float64(plan.StepCount) / float64(simulatedStepCount)
+	scale, factors := newExtrapolation(trace, options), make([]float64, len(plan.Forecasts))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for gpuIndex, gpuCount := range gpuCounts {
@@ -66,15 +66,14 @@ func BuildGPUPlan(ctx context.Context, trace *workload.Trace, options Options, g
 			forecast.GPUCount, forecast.SlotCount, config.SlotCount = gpuCount, slotCount, slotCount
 			group.Go(func() error {
 				outcome, err := Simulate(groupContext, trace, config)
-				forecast.WallSeconds, forecast.CachedShare = factor*outcome.WallSeconds, outcome.GetCachedShare()
-				forecast.SecondsPerStep = outcome.WallSeconds / float64(simulatedStepCount)
-				forecast.GPUHours = float64(gpuCount) * forecast.WallSeconds / 3600
+				forecast.WallSeconds, forecast.CachedShare = outcome.WallSeconds, outcome.GetCachedShare()
 				return err
 			})
 		}
 		group.Go(func() error {
 			for index, comparison := range config.getService().CompareTrace(trace, options.SlotCounts...) {
-				forecast := &forecasts[index]
+				forecast, factor := &forecasts[index], scale.computeTimeFactor(comparison)
+				factors[gpuIndex*len(options.SlotCounts)+index] = factor
 				forecast.LowerBoundSeconds = factor * comparison.LowerBound
 				forecast.BestLockstepSeconds = factor * comparison.BestLockstep
 				forecast.BestLockstep = comparison.GPULockstep
@@ -87,6 +86,9 @@ func BuildGPUPlan(ctx context.Context, trace *workload.Trace, options Options, g
 	}
 	for index := range plan.Forecasts {
 		forecast := &plan.Forecasts[index]
+		forecast.WallSeconds *= factors[index]
+		forecast.SecondsPerStep = forecast.WallSeconds / float64(plan.StepCount)
+		forecast.GPUHours = float64(forecast.GPUCount) * forecast.WallSeconds / 3600
 		if forecast.SlotCount < slices.Max(options.SlotCounts) {
 			continue
 		}

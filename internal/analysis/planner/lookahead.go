@@ -31,7 +31,7 @@ func compareLookaheads(ctx context.Context, trace *workload.Trace, options Optio
 		}
 	}
 	stepCount := len(trace.Frames) - 1
-	factor := float64(max(options.StepCount, stepCount)) / float64(stepCount)
+	scale := newExtrapolation(trace, options)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(1, MaxAgentStepCount/(trace.AgentCount*stepCount)-1))
 	for index := range forecasts {
@@ -47,8 +47,10 @@ func compareLookaheads(ctx context.Context, trace *workload.Trace, options Optio
 				return err
 			}
 			comparison := config.getService().CompareTrace(variant, config.SlotCount)[0]
+			factor := scale.computeTimeFactor(comparison)
 			*forecast = LookaheadForecast{
-				forecast.Lookahead, factor * outcome.WallSeconds, int64(factor * float64(outcome.CallCount)),
+				forecast.Lookahead, factor * outcome.WallSeconds,
+				int64(scale.computeWorkFactor() * float64(outcome.CallCount)),
 				factor * comparison.LowerBound, factor * comparison.SharedLockstep, factor * comparison.BestLockstep,
 			}
 			return nil

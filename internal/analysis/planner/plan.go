@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -36,8 +37,12 @@ type Options struct {
 	Config
 	// SlotCounts is ascending, from 1 to MaxSlotCount.
 	SlotCounts []int
-	// StepCount is the length of the run. Totals are extrapolated linearly from a shorter trace.
+	// StepCount is the length of the run. Totals are extrapolated from a shorter trace, with its population's trend.
 	StepCount int
+	// FirstStepIndex is 0 unless the run begins after the trace. It then counts the steps from the trace's first.
+	FirstStepIndex int
+	// MaxAgents, unless 0, limits the population.
+	MaxAgents int
 	// IsRecorded is set if the trace comes from saved records.
 	IsRecorded bool
 	// IncludeTrials adds a trial of each speculation technique that is off.
@@ -58,6 +63,8 @@ type Plan struct {
 	AgentCount         int    `json:"agent_count"`
 	StepCount          int    `json:"step_count"`
 	SimulatedStepCount int    `json:"simulated_step_count"`
+	// FinalAgentCount is the number of agents that take the last step. It is nil without births.
+	FinalAgentCount *int `json:"final_agent_count,omitzero"`
 	// IdleStepCount counts the agent steps that need no call.
 	IdleStepCount int64 `json:"idle_steps"`
 	// addedStepCount is what births and removals add to AgentCount * StepCount.
@@ -93,6 +100,8 @@ type Forecast struct {
 	TickLoopSeconds          float64 `json:"tick_loop_seconds,omitzero"`
 	// Cost includes the extra calls. It is nil without prices.
 	Cost *Cost `json:"cost"`
+
+	comparison baseline.Comparison
 }
 
 // Trial is the run at the highest slot count with one more speculation technique on.
@@ -123,10 +132,6 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 		StoredBytes:   int64(trace.MeanRecordBytes*float64(trace.AgentCount*len(trace.Frames))) - trace.InitialBytes,
 		Forecasts:     make([]Forecast, len(options.SlotCounts)), Trials: options.listTrials(),
 	}
-	if trace.HasBirths() {
-		plan.addedStepCount = trace.CountSteps(workload.Call, workload.WakingCall) -
-			(int64(plan.AgentCount*plan.SimulatedStepCount) - plan.IdleStepCount)
-	}
 	if options.Backend.HasGPU() {
 		plan.Notice = backend.GPUNotice
 	}
@@ -151,7 +156,10 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	for index, trial := range plan.Trials {
 		plan.Trials[index].IsRecommended = trial.WallSeconds < (1-minRecommendedGain)*largest.WallSeconds
 	}
-	plan.extrapolateTotals(max(options.StepCount, plan.SimulatedStepCount))
+	scale := newExtrapolation(trace, options)
+	if plan.extrapolateTotals(scale); trace.HasBirths() {
+		plan.FinalAgentCount = new(int(math.Round(scale.getCount(float64(scale.end - 1)))))
+	}
 	plan.StoredBytes += trace.InitialBytes
 	plan.addCosts(options)
 	lookaheads, err := compareLookaheads(ctx, trace, options)
@@ -183,26 +191,37 @@ func (plan *Plan) startForecasts(ctx context.Context, group *errgroup.Group, tra
 	}
 }
 
-func (plan *Plan) extrapolateTotals(stepCount int) {
-	plan.StepCount = stepCount
-	factor := float64(stepCount) / float64(plan.SimulatedStepCount)
+func (plan *Plan) extrapolateTotals(scale extrapolation) {
+	plan.StepCount = scale.end - scale.first
+	plan.addedStepCount = int64(math.Round(scale.countAgentSteps(scale.first, scale.end))) -
+		int64(plan.AgentCount*plan.StepCount)
+	workFactor, timeFactor := scale.computeWorkFactor(), 0.0
 	scaleOutcome := func(outcome *Outcome) {
-		outcome.WallSeconds *= factor
-		scaleValues(factor, &outcome.CallCount, &outcome.HedgeCount, &outcome.HedgeWinCount, &outcome.PredictionCount,
-			&outcome.PredictionHitCount, &outcome.RejectionCount, &outcome.HitCount, &outcome.MissCount,
-			&outcome.PromptTokenCount, &outcome.CachedTokenCount)
+		outcome.WallSeconds *= timeFactor
+		scaleValues(workFactor, &outcome.CallCount, &outcome.HedgeCount, &outcome.HedgeWinCount,
+			&outcome.PredictionCount, &outcome.PredictionHitCount, &outcome.RejectionCount, &outcome.HitCount,
+			&outcome.MissCount, &outcome.PromptTokenCount, &outcome.CachedTokenCount)
 	}
-	plan.UnlimitedSeconds *= factor
-	scaleValues(factor, &plan.StoredBytes, &plan.IdleStepCount, &plan.addedStepCount)
+	scaleValues(workFactor, &plan.StoredBytes, &plan.IdleStepCount)
 	for index := range plan.Forecasts {
 		forecast := &plan.Forecasts[index]
+		timeFactor = scale.computeTimeFactor(forecast.comparison)
 		scaleOutcome(&forecast.Outcome)
-		scaleValues(factor, &forecast.LowerBoundSeconds, &forecast.PinnedLockstepSeconds, &forecast.BestLockstepSeconds,
-			&forecast.SharedLockstepSeconds, &forecast.ReversingLockstepSeconds, &forecast.ClusterRuleSeconds,
-			&forecast.TickLoopSeconds)
+		scaleValues(timeFactor, &forecast.LowerBoundSeconds, &forecast.PinnedLockstepSeconds,
+			&forecast.BestLockstepSeconds, &forecast.SharedLockstepSeconds, &forecast.ReversingLockstepSeconds,
+			&forecast.ClusterRuleSeconds, &forecast.TickLoopSeconds)
 	}
-	for index := range plan.Trials {
+	for index := range plan.Trials { // They have the slots of the last forecast.
 		scaleOutcome(&plan.Trials[index].Outcome)
+	}
+	unlimited := plan.Forecasts[0].comparison
+	unlimited.WorkSeconds = unlimited.ServiceSeconds
+	unlimitedFactor := scale.computeTimeFactor(unlimited)
+	plan.UnlimitedSeconds *= unlimitedFactor
+	if unlimitedFactor > 0 { // More concurrent calls need more slots.
+		for _, count := range []*int{&plan.MeanParallelism, &plan.SufficientSlotCount} {
+			*count = max(1, int(math.Round(float64(*count)*workFactor/unlimitedFactor)))
+		}
 	}
 }
 
@@ -243,7 +262,7 @@ func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, o
 	return func() {
 		for index, comparison := range comparisons {
 			forecast := &plan.Forecasts[index]
-			forecast.LowerBoundSeconds = comparison.LowerBound
+			forecast.comparison, forecast.LowerBoundSeconds = comparison, comparison.LowerBound
 			forecast.PinnedLockstepSeconds = comparison.PinnedLockstep
 			forecast.SharedLockstepSeconds = comparison.SharedLockstep
 			forecast.ReversingLockstepSeconds = comparison.ReversingLockstep

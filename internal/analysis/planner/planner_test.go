@@ -28,10 +28,14 @@ model:
 	admitAllAtOnce = "model.stub.backend.endpoints=10"
 )
 
-func loadTown(t testing.TB, overrides ...string) (*workload.Trace, Config) {
+func parseTown(t testing.TB, overrides ...string) *scenario.Scenario {
 	loaded, err := scenario.Parse("test.yaml", []byte(testScenario), overrides...)
 	require.NoError(t, err)
-	return buildConfig(t, loaded)
+	return loaded
+}
+
+func loadTown(t testing.TB, overrides ...string) (*workload.Trace, Config) {
+	return buildConfig(t, parseTown(t, overrides...))
 }
 
 func buildConfig(t testing.TB, loaded *scenario.Scenario) (*workload.Trace, Config) {

@@ -18,10 +18,12 @@ const (
 
 // UsageRecorder totals a pilot's usage by step.
 type UsageRecorder struct {
+	// MaxAgents is that of Options.
+	MaxAgents int
 	firstStep world.Step
-	// callCounts[i] and each totals[name][i] belong to step firstStep+1+i. A list of totals may end early.
-	callCounts []float64
-	totals     map[string][]float64
+	// Index i of the counts and of each totals[name] belongs to step firstStep+1+i. A list of totals may end early.
+	agentCounts, callCounts []float64
+	totals                  map[string][]float64
 }
 
 // NewUsageRecorder returns a recorder for the steps after firstStep.
@@ -36,7 +38,11 @@ func (recorder *UsageRecorder) AddRecord(record *world.Record) {
 		return
 	}
 	recorder.callCounts = padWithZeros(recorder.callCounts, index+1)
-	if record.IsSpan() || record.IsBirth() {
+	recorder.agentCounts = padWithZeros(recorder.agentCounts, index+1)
+	if record.IsBirth() {
+		return
+	}
+	if recorder.agentCounts[index]++; record.IsSpan() {
 		return
 	}
 	recorder.callCounts[index]++
@@ -74,8 +80,17 @@ type Usage struct {
 // pilot's. The later steps have the pilot's share of idle steps.
 func (recorder *UsageRecorder) ExtrapolateUsage(stepCount int) (forecasts []Usage) {
 	callCounts := recorder.callCounts
-	callCount, remainingStepCount := sumValues(callCounts), float64(max(0, stepCount-len(callCounts)))
-	remainingCallCount := callCount / float64(len(callCounts)) * remainingStepCount
+	callCount, pilotStepCount := sumValues(callCounts), len(callCounts)
+	if callCount == 0 {
+		return nil
+	}
+	agents := fitPopulation(recorder.agentCounts, recorder.MaxAgents)
+	callShare := callCount / sumValues(recorder.agentCounts)
+	remainingCallCount := callShare * agents.countAgentSteps(pilotStepCount, stepCount)
+	// Each of those calls has grown for the steps since the pilot's last.
+	growthCount := callShare * agents.sumSteps(pilotStepCount, stepCount, func(index, count float64) float64 {
+		return count * (index - float64(pilotStepCount-1))
+	})
 	// The steps from middle on have the later half of the calls.
 	middle := len(callCounts)
 	for laterCount := 0.0; laterCount < callCount/2; laterCount += callCounts[middle] {
@@ -88,7 +103,7 @@ func (recorder *UsageRecorder) ExtrapolateUsage(stepCount int) (forecasts []Usag
 		usage := Usage{Name: name, PerCall: pilotTotal / callCount, GrowthPerStep: estimateGrowth(earlier, later)}
 		finalPerCall := max(usage.PerCall, later.mean+usage.GrowthPerStep*(float64(len(totals)-1)-later.meanIndex))
 		usage.TotalWithoutGrowth = pilotTotal + remainingCallCount*finalPerCall
-		usage.Total = usage.TotalWithoutGrowth + remainingCallCount*usage.GrowthPerStep*(remainingStepCount+1)/2
+		usage.Total = usage.TotalWithoutGrowth + growthCount*usage.GrowthPerStep
 		forecasts = append(forecasts, usage)
 	}
 	limitPartsToWholes(forecasts)

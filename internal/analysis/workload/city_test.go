@@ -23,6 +23,14 @@ func TestGeneratedCityEqualsAVerifiedLockstepRun(t *testing.T) {
 			spec, agents := referencerun.NewSmallCity(lookahead)
 			config, err := stub.NewReference("city", spec)
 			require.NoError(t, err)
+			for index := range lookahead / 8 * spec.Steps { // These wake agents, and some go to all.
+				var input world.ExternalInput
+				input.Step, input.Index = world.Step(1+index*7%spec.Steps), index
+				if index%50 != 9 {
+					input.Agent = agents[int(index)*13%len(agents)].ID
+				}
+				config.Inputs = append(config.Inputs, input)
+			}
 			snapshot := referencerun.NewSnapshot(config, 0, agents)
 			verifier := lockstep.NewVerifier(config, lockstep.ListIDs(agents))
 			recorder, counts := workload.NewRecorder(config.Rules, 0, len(agents)), map[string]int{}
@@ -48,7 +56,7 @@ func TestGeneratedCityEqualsAVerifiedLockstepRun(t *testing.T) {
 				require.NoError(t, err)
 			}
 			require.Len(t, counts, 5)
-			generated, err := workload.GenerateTrace(spec, agents)
+			generated, err := workload.GenerateTrace(spec, agents, config.Inputs...)
 			require.NoError(t, err)
 			for index, frame := range recorder.GetTrace().Frames {
 				frame.LatencyMicroseconds = generated.Frames[index].LatencyMicroseconds
