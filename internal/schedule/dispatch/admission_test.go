@@ -256,6 +256,17 @@ func TestMaxUsagePerSecondNamesATotalThatIsNeverReported(t *testing.T) {
 	require.Contains(t, service.runs[0].GetStatistics().LastError, `cannot limit "tokns"`)
 }
 
+func TestBottleneckOfAnOutageIsTheBackendWhateverTheEarlierOverhead(t *testing.T) {
+	service := newService(t, nil, 50, 50)
+	service.respond = func(Start) (time.Duration, *pb.CallReport) {
+		return time.Second, &pb.CallReport{LatencyMicroseconds: 1000}
+	}
+	service.serveCalls(10 * time.Second)
+	service.respond = outagesByName["502"]
+	service.serveCalls(10 * time.Second)
+	require.Equal(t, BottleneckBackend, service.runs[0].GetBottleneck(service.now))
+}
+
 func TestBottleneckNamesWhatHoldsTheRunBack(t *testing.T) {
 	for expected, prepare := range map[Bottleneck]func(*service){
 		BottleneckDependencies: func(*service) {},

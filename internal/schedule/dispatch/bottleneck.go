@@ -105,7 +105,8 @@ func (run *Run) GetBottleneck(now time.Duration) Bottleneck {
 	switch isBusy := bottleneck == BottleneckSlots || bottleneck == BottleneckBackend; {
 	case run.paused:
 		return BottleneckNone
-	case isBusy && meter.isMostlyOverhead():
+	// In an outage, no success updates the share of the overhead.
+	case isBusy && meter.isMostlyOverhead() && slices.ContainsFunc(run.routes.List(), hasClosedBreaker):
 		return BottleneckOutstep
 	case isBusy && run.dispatcher.statistics.SlotCount > 0 && !slices.ContainsFunc(run.routes.List(), isUnsaturated):
 		return BottleneckBackend
