@@ -331,6 +331,8 @@ type inputSender struct {
 	mutex     sync.Mutex
 	// acknowledged has the line that the run's list must have for each input.
 	acknowledged []string
+	// firstAgentCount of them are for a00, which startInputModel never removes.
+	firstAgentCount atomic.Int64
 }
 
 func startInputSender(run *run, agentCount int) *inputSender {
@@ -371,6 +373,9 @@ func (sender *inputSender) sendInput(agentCount int) {
 		defer sender.mutex.Unlock()
 		sender.acknowledged = append(sender.acknowledged,
 			fmt.Sprintf(`{"agent":%s,%s,"body":%d}`, agent, strings.Trim(replies[0], "{}"), id))
+		if agent == `"a00"` {
+			sender.firstAgentCount.Add(1)
+		}
 	}
 }
 
@@ -391,11 +396,13 @@ func (sender *inputSender) stopAndCheckList() {
 }
 
 // paceByInputs returns an onCall that holds each call of step s until 2s requests have been made, or the sender stops.
-func paceByInputs(sender *atomic.Pointer[inputSender]) func(*call) {
+// The last 20 of stepCount steps always wait for that, so a00 accepts every input, and has a call after its idle steps.
+func paceByInputs(sender *atomic.Pointer[inputSender], stepCount int) func(*call) {
 	return func(call *call) {
 		for call.request.Context().Err() == nil {
 			current := sender.Load()
-			if current != nil && (current.isStopped.Load() || current.nextID.Load() >= 2*int64(call.Step)) {
+			if current != nil && (current.isStopped.Load() ||
+				current.nextID.Load() >= 2*int64(call.Step) && call.Step <= stepCount-20) {
 				return
 			}
 			time.Sleep(2 * time.Millisecond)
@@ -410,7 +417,7 @@ func TestAcknowledgedInputsAreDeliveredOnceWhileServersAreKilled(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 2, SlotCount: 32})
 			var sender atomic.Pointer[inputSender]
-			model := startInputModel(t, name == "births", paceByInputs(&sender))
+			model := startInputModel(t, name == "births", paceByInputs(&sender, 150))
 			path := model.writeScenario(t, 150, buildAgentLines(12)...)
 			addSettings(t, path, setting)
 			run := cluster.submitRun(t, path)
@@ -429,6 +436,7 @@ func TestAcknowledgedInputsAreDeliveredOnceWhileServersAreKilled(t *testing.T) {
 				}
 			}
 			sender.Load().waitForInputs(5)
+			waitUntil(t, "a00 has over 20 inputs", func() bool { return sender.Load().firstAgentCount.Load() > 20 })
 			sender.Load().stopAndCheckList()
 			exported, deliveredCount := run.requireDeliveries()
 			require.Greater(t, deliveredCount, 20)
@@ -441,7 +449,7 @@ func TestBackupOfARunningTownKeepsItsInputsAndTheirRequestIDs(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var sender atomic.Pointer[inputSender]
-	path := startInputModel(t, false, paceByInputs(&sender)).writeScenario(t, 200, buildAgentLines(30)...)
+	path := startInputModel(t, false, paceByInputs(&sender, 200)).writeScenario(t, 200, buildAgentLines(30)...)
 	origin := getSharedCluster(t, 3).submitRun(t, path, "--set", "max_skew=8")
 	_, firstReply := origin.postInput("request_id=0", `{"step":50,"body":0}`)
 	sender.Store(startInputSender(origin, 30))
