@@ -140,12 +140,9 @@ func (c *coordinatorDriver) decide() {
 	c.events, c.isDecisionDue = c.events[:0], false
 	c.expireLeases()
 	output := c.core.Decide(c.now - c.startTime)
-	if output.Err != nil {
-		c.logger.Info("coordinator stopped", "node", c.node, "cause", output.Err)
-		c.counts["coordinator restart"]++
-		c.replica.stopCoordinator()
-		c.replica.startCoordinator()
-		return
+	if output.Rollbacks != nil {
+		c.logger.Info("reloading runs", "node", c.node, "cause", output.Rollbacks)
+		c.counts["reload after a rollback"]++
 	}
 	c.decisionDigest.addOutput(c.now, &output)
 	c.executeOutput(&output)

@@ -37,7 +37,7 @@ func TestRunCompletesAfterAShardLosesOnlyStepsThatItsFeedNeverDelivered(t *testi
 	})
 	require.NoError(t, err)
 	require.Positive(t, result.Counts["repeated call"])
-	require.Zero(t, result.Counts["coordinator restart"])
+	require.Zero(t, result.Counts["reload after a rollback"])
 }
 
 // resaveTimeout exceeds the time after which a coordinator repeats a step whose acknowledged record was lost.

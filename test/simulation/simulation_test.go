@@ -69,7 +69,7 @@ func getLog() io.Writer {
 // commonEvents are reached by the seeds of a fixed cluster.
 var commonEvents = []string{
 	"installed checkpoint", "hedge", "confirmed prediction", "passed recheck", "failed recheck", "raised budget",
-	"coordinator restart", "refused run", "interrupted rewind", "reopening after a rollback", "standby takeover",
+	"reload after a rollback", "refused run", "interrupted rewind", "reopening after a rollback", "standby takeover",
 }
 
 func TestSeeds(t *testing.T) { runSeeds(t, *firstSeed, *seedCount, faults, commonEvents) }

@@ -13,6 +13,8 @@ import (
 
 const maxBlockingSteps = 100
 
+var errLoading error = catalog.NewRefusal(catalog.Unavailable, "the coordinator is loading the run")
+
 // GetStatistics returns the current figures of the cluster.
 func (core *Core) GetStatistics() dispatch.Statistics { return core.dispatcher.GetStatistics() }
 
@@ -34,10 +36,10 @@ func (core *Core) SumClocks() (sum int64) {
 }
 
 // GetActivity reports the soft state of the cluster and of one run.
-func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest) *pb.Activity {
+func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest) (activity *pb.Activity) {
 	cluster := core.dispatcher.GetStatistics()
 	drainingWorkerCount, drainingSlotCount := core.dispatcher.CountDrainingWorkers()
-	activity := &pb.Activity{
+	activity = &pb.Activity{
 		WorkerCount: int32(cluster.WorkerCount), SlotCount: int32(cluster.SlotCount + drainingSlotCount),
 		BusySlotCount: int32(cluster.BusySlotCount), DrainingWorkerCount: int32(drainingWorkerCount),
 	}
@@ -45,7 +47,7 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 	if run == nil {
 		return activity
 	}
-	defer run.uid.TagPanic()
+	defer core.containPanic(run)
 	statistics := run.schedule.GetStatistics()
 	activity.RunningCallCount = int32(statistics.RunningCallCount)
 	activity.ReadyStepCount = int32(statistics.ReadyStepCount)
@@ -80,12 +82,15 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 }
 
 // ExplainAgent follows the agent's blockers. Clocks fall along the chain, so it ends.
-func (core *Core) ExplainAgent(now time.Duration, uid world.RunUID, agent world.AgentIndex) (*pb.Explanation, error) {
+func (core *Core) ExplainAgent(
+	now time.Duration, uid world.RunUID, agent world.AgentIndex,
+) (_ *pb.Explanation, err error) {
 	run, err := core.getLoadedRun(uid)
 	if err != nil {
 		return nil, err
 	}
-	defer uid.TagPanic()
+	defer core.containPanic(run)
+	err = errLoading // It is the result after a panic.
 	if agent < 0 || int(agent) >= len(run.load.values.agents) || !run.schedule.IsLiving(agent) {
 		return nil, catalog.NewRefusal(catalog.NotFound, "the run has no agent with index %d", agent)
 	}
@@ -168,7 +173,7 @@ func (core *Core) getLoadedRun(uid world.RunUID) (*activeRun, error) {
 	case run.load.phase == phaseInconsistent:
 		return nil, catalog.NewRefusal(catalog.WrongState, "%s", run.load.inconsistency.FormatReason(run.description))
 	case run.load.phase != phaseLoaded:
-		return nil, catalog.NewRefusal(catalog.Unavailable, "the coordinator is loading the run")
+		return nil, errLoading
 	default:
 		return run, nil
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	ReportPolicy dispatch.ReportPolicy
 	// FailedRuns is optional. It is the result of ListFailedRuns for this server's previous Core.
 	FailedRuns map[world.RunUID]string
+	// With ContainsPanics, a panic in one run's scheduling reloads only that run. Tests leave it unset, to see it.
+	ContainsPanics bool
 	// Execution is that of every scoreboard. Its Executor also builds tasks and spans.
 	Execution scoreboard.Execution
 	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
@@ -72,7 +74,7 @@ type Core struct {
 	pathPolicy       PathPolicy
 	standbyStepCount int64
 
-	runsWithHeldResults, reloadingRuns []*activeRun
+	runsWithHeldResults, reloadingRuns, abortedRuns []*activeRun
 	// loadingRuns has each run whose load has begun and has no result, and may have others.
 	loadingRuns map[*activeRun]struct{}
 	// canceledResults are held results that the next Output cancels.
@@ -112,6 +114,7 @@ func New(config Config) *Core {
 		sessionState: newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}
 	core.dispatcher.Executor, core.dispatcher.ReportPolicy = config.Execution.Executor, config.ReportPolicy
+	core.dispatcher.ContainsPanics = config.ContainsPanics
 	core.activeInputKeys = map[inputRequestKey]bool{}
 	core.restoreGroups(config.Roster)
 	var completedUIDs []world.RunUID
@@ -139,9 +142,6 @@ func New(config Config) *Core {
 
 // Handle processes one event. Its consequences are in the next Output.
 func (core *Core) Handle(now time.Duration, event Event) {
-	if core.output.Err != nil {
-		return
-	}
 	core.now = now
 	switch event.(type) {
 	case StepsReceived, MessageReceived:
@@ -149,14 +149,12 @@ func (core *Core) Handle(now time.Duration, event Event) {
 		core.observeNewProgress()
 	}
 	event.applyTo(core)
+	core.unloadAbortedRuns()
 }
 
 // Decide returns the consequences of the events since its last call. Calling it once
 // for many events batches their messages. Output.Tasks is valid until the next call.
 func (core *Core) Decide(now time.Duration) Output {
-	if core.output.Err != nil {
-		return Output{Err: core.output.Err}
-	}
 	core.now, core.needsDecision = now, false
 	core.observeNewProgress()
 	core.expireAbsentWorkers()
@@ -165,8 +163,10 @@ func (core *Core) Decide(now time.Duration) Output {
 	core.resolveHeldResults()
 	core.updateRegions()
 	core.executeDecisions(core.dispatcher.Decide(now))
+	core.unloadAbortedRuns()
 	core.startReloads()
 	core.startLookups()
+	core.unloadAbortedRuns()
 	core.updateWatchedCaps()
 	core.answerInputRequests()
 	core.endDrainedSessions()
@@ -180,7 +180,7 @@ func (core *Core) Decide(now time.Duration) Output {
 // GetDeadline returns the time at which Decide must be called even if no event arrives.
 // It is meaningful directly after Decide, and may lie in the past.
 func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
-	if core.output.Err != nil || core.needsDecision {
+	if core.needsDecision {
 		return 0, true
 	}
 	deadline, ok = core.addPaceDeadlines(core.dispatcher.GetDeadline())
@@ -194,6 +194,9 @@ func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
 }
 
 func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
+	for _, uid := range decisions.AbortedRuns {
+		core.abortedRuns = append(core.abortedRuns, core.runs[uid])
+	}
 	core.buildTasks(decisions.Starts)
 	core.output.MaxSaveDelay = core.dispatcher.GetSaveDelay()
 	core.output.ReportInterval = core.dispatcher.GetStatistics().ReportInterval
@@ -207,7 +210,7 @@ func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 		}
 	}
 	for _, save := range decisions.IdleSaves {
-		if run := core.runs[save.Run]; run != nil {
+		if run := core.runs[save.Run]; run != nil && !run.isAborted() {
 			core.saveIdleSteps(run, save.Steps)
 		}
 	}

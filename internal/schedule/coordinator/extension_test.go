@@ -27,7 +27,7 @@ func TestExtensionContinuesACompletedRunWithoutARestart(t *testing.T) {
 	require.Equal(t, completed, f.entry.State)
 	f.openSession(1)
 	f.extendRun(lastStep + 1)
-	require.NoError(t, f.sent.Err)
+	require.NoError(t, f.sent.Rollbacks)
 	require.Equal(t, listBothSteps(lastStep+1), f.listCalledSteps())
 }
 
@@ -72,7 +72,7 @@ func TestAnExtensionKeepsTheSessionsAndRechecksTheRunsCalls(t *testing.T) {
 	require.Equal(t, generation, f.shards[0].generation, "the worker may still send records of this generation")
 
 	f.echoBarrier(1)
-	require.NoError(t, f.sent.Err)
+	require.NoError(t, f.sent.Rollbacks)
 	require.Empty(t, f.sent.EndedSessions)
 	require.Empty(t, f.sent.Cancels)
 	require.NotEqual(t, generation, f.shards[0].generation)

@@ -185,8 +185,9 @@ func (core *Core) receiveSteps(run *activeRun, shard int, event StepsReceived) {
 	} else {
 		feed.bufferSteps(event)
 	}
-	core.applyBufferedSteps(run, shard)
-	core.continueReopening(run, shard, progress)
+	if core.applyBufferedSteps(run, shard); !run.isAborted() {
+		core.continueReopening(run, shard, progress)
+	}
 }
 
 func (feed *feed) bufferSteps(event StepsReceived) {
@@ -306,16 +307,17 @@ func (core *Core) applyProgress(run *activeRun, shard int, progress *pb.Progress
 func (core *Core) observeNewProgress() {
 	for _, run := range core.advancedRuns {
 		run.load.hasNewProgress = false
-		if run.load.phase == phaseLoaded {
+		if run.load.phase == phaseLoaded && !run.isAborted() {
 			core.observeProgress(run)
 		}
 	}
 	clear(core.advancedRuns)
 	core.advancedRuns = core.advancedRuns[:0]
+	core.unloadAbortedRuns()
 }
 
 func (core *Core) observeProgress(run *activeRun) {
-	defer run.uid.TagPanic()
+	defer core.containPanic(run)
 	lowestClock := run.schedule.GetLowestSavedClock()
 	run.load.values.releaseReplaced(lowestClock)
 	if err := run.load.values.checkPathCoverage(lowestClock); err != nil {
@@ -333,6 +335,6 @@ func (core *Core) observeProgress(run *activeRun) {
 		core.observePopulation(run, progress)
 	}
 	if lowestClock == run.schedule.GetLastStep() || run.hasEnded() {
-		core.stopAtLastStep(run)
+		run.runCallback(func() { core.stopAtLastStep(run) })
 	}
 }

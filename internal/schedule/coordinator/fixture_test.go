@@ -55,9 +55,11 @@ type fixture struct {
 	// lookingUp is the latest LookUp, which only the test ends.
 	lookingUp Operation
 	// standby, unless nil, answers the next Load.
-	standby          *Mirror
-	standbyStepCount int64
-	failedRuns       map[world.RunUID]string
+	standby           *Mirror
+	standbyStepCount  int64
+	failedRuns        map[world.RunUID]string
+	containsPanics    bool
+	getNeighborBuffer func() []world.Neighbor
 	// sent accumulates the outputs.
 	sent Output
 }
@@ -74,6 +76,7 @@ func (f *fixture) startCore() {
 	f.core = New(Config{
 		Seed: f.shards[0].generation, ShardCount: len(f.shards), Runs: []*pb.Run{f.entry}, Roster: f.roster,
 		Logger: slog.New(slog.DiscardHandler), StandbyStepCount: f.standbyStepCount, FailedRuns: f.failedRuns,
+		ContainsPanics: f.containsPanics, GetNeighborBuffer: f.getNeighborBuffer,
 	})
 	f.handleEvents()
 }
@@ -87,7 +90,8 @@ func (f *fixture) handleEvents(events ...Event) {
 		f.sent = Output{
 			Tasks: append(f.sent.Tasks, output.Tasks...), Cancels: append(f.sent.Cancels, output.Cancels...),
 			Replies: append(f.sent.Replies, output.Replies...), Barrier: max(f.sent.Barrier, output.Barrier),
-			EndedSessions: append(f.sent.EndedSessions, output.EndedSessions...), Err: output.Err,
+			EndedSessions: append(f.sent.EndedSessions, output.EndedSessions...),
+			Rollbacks:     cmp.Or(output.Rollbacks, f.sent.Rollbacks),
 		}
 		events = nil
 		for f.heldCommands = append(f.heldCommands, output.Commands...); !f.holdsCommands && len(f.heldCommands) > 0; {

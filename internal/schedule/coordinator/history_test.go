@@ -25,11 +25,29 @@ func TestShardIsReopenedOnlyIfItKeptEveryKnownStep(t *testing.T) {
 	f.startCore()
 	f.restartShard(1, 4)
 	require.False(t, f.shards[1].isSealed)
-	require.NoError(t, f.sent.Err)
+	require.NoError(t, f.sent.Rollbacks)
 
+	f.openSession(1) // The next generation waits for its barrier.
 	f.restartShard(1, 3)
 	require.True(t, f.shards[1].isSealed)
-	require.ErrorContains(t, f.sent.Err, "shard 1 has 3 saved steps, but had 4")
+	require.ErrorContains(t, f.sent.Rollbacks, "shard 1 has 3 saved steps, but had 4")
+}
+
+func TestARollbackEndsNoSessionAndRepeatsOnlyTheLostStep(t *testing.T) {
+	f := newFixture(t)
+	f.shards[0].clock, f.shards[1].clock = 3, 4
+	f.startCore()
+	f.openSession(1)
+	running, generation := f.sent.Tasks[0], f.shards[0].generation
+	f.sent.Tasks = nil
+	f.restartShard(1, 3)
+	require.Empty(t, f.sent.Tasks)
+	f.echoBarrier(1)
+	require.NotEqual(t, generation, f.shards[0].generation)
+	require.Empty(t, f.sent.EndedSessions)
+	require.Equal(t, []world.AgentStep{{Agent: 1, Step: 4}}, f.listCalledSteps())
+	require.Len(t, f.listRechecks(), 1)
+	require.Equal(t, running.Call, f.listRechecks()[0].Call)
 }
 
 func TestStepsOfAReopenedShardWaitUntilEveryShardListsTheReopening(t *testing.T) {
@@ -50,7 +68,7 @@ func TestStepsOfAReopenedShardWaitUntilEveryShardListsTheReopening(t *testing.T)
 
 	f.shards[1].reopeningNumber = 0
 	f.restartShard(1, 4)
-	require.ErrorContains(t, f.sent.Err, "shard 1 has lost a reopening")
+	require.ErrorContains(t, f.sent.Rollbacks, "shard 1 has lost a reopening")
 }
 
 func TestInconsistentCutIsRefusedUntilItIsRewound(t *testing.T) {

@@ -194,11 +194,9 @@ func (core *Core) requestMirror(run *activeRun) {
 	}}
 	request.PauseStep = world.Step(core.catalog.Get(run.uid).GetPauseStep())
 	core.repeatUntilAnswered(load, request, func(result OperationEnded) {
-		if failure, isPanic := errors.AsType[*world.RunPanic](result.Err); isPanic { // The Mirror shares nothing.
-			core.refuseFailedRun(run, describePanic(failure))
-		} else if result.Err != nil {
+		if result.Err != nil {
 			load.keepsHistories = load.keepsHistories || errors.Is(result.Err, errFollowedStateDiscarded)
-			core.retryLoad(run)
+			core.loadAfterFailure(run, result.Err, load.failureCount+1)
 		} else {
 			core.finishLoad(run, result.Mirror)
 		}
@@ -228,15 +226,17 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 		core.followShard(run, shard, mirror.knownClocks[shard])
 	}
 	core.observeProgress(run)
+	if run.isAborted() {
+		return
+	}
 	core.reloadIfExtended(run)
 	core.startRunIfReady(run)
 	core.runLoadCallbacks(run)
 }
 
-// handleRollback stops the Core, because a shard contradicts the steps that its feed has delivered.
+// handleRollback aborts the load, because a shard contradicts the steps that its feed has delivered.
 func (core *Core) handleRollback(run *activeRun, shard int, mismatch string) {
-	// Workers hold tasks of this generation, and discard the generation only when their sessions end.
-	core.output.Err = fmt.Errorf("run %q: shard %d %s", run.description.GetName(), shard, mismatch)
+	core.abortRun(run, fmt.Errorf("shard %d %s", shard, mismatch))
 }
 
 // afterLoad calls callback once the run is loaded, is newly found inconsistent, or has ended.
@@ -258,6 +258,6 @@ func (core *Core) runLoadCallbacks(run *activeRun) {
 	for len(run.loadCallbacks) > 0 && run.load.phase >= phaseLoaded {
 		callback := run.loadCallbacks[0]
 		run.loadCallbacks = run.loadCallbacks[1:]
-		callback()
+		run.runCallback(callback)
 	}
 }

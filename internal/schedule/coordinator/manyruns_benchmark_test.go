@@ -147,7 +147,7 @@ func (cluster *modelCluster) runTicks(count int) {
 		output := cluster.core.Decide(now)
 		cluster.core.GetDeadline()
 		cluster.coreDuration += time.Since(startTime)
-		require.NoError(cluster, output.Err)
+		require.NoError(cluster, output.Rollbacks)
 		cluster.executeOutput(&output)
 	}
 }

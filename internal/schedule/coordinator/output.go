@@ -31,8 +31,8 @@ type Output struct {
 	CanceledOperations []OperationID
 	Replies            []Reply
 
-	// Err, unless nil, tells the driver to end all sessions and start a new Core.
-	Err error
+	// Rollbacks, unless nil, is for the log. It names the runs that are loaded again because a shard has lost steps.
+	Rollbacks error
 }
 
 // Task is a call or a recheck, with its input, which the driver

@@ -1,18 +1,51 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"outstep/internal/world"
 )
 
-// A bug in one run's scheduling would recur in each coordinator that loads the run. A panic leaves the shared state of
-// a Core undefined, so the driver discards it, as at a failover. The next Core pauses the run without loading it, like
-// an inconsistent one. A resume loads it again.
+// A panic in one run's scheduling aborts its load (dispatch/panics.go), and the run is loaded again. A bug may recur
+// with each load, so after maxPanicCount panics within panicWindow the run is paused without one, like an inconsistent
+// run. A resume loads it again.
+//
+// A panic that leaves shared state undefined ends the Core, as at a failover. The next Core pauses its run at once.
 
-// panicRetryDelay bounds the rate of such restarts. A client repeats a request whose coordinator has stopped.
-const panicRetryDelay = time.Minute
+const (
+	maxPanicCount, panicWindow = 3, time.Hour
+	// panicRetryDelay bounds the rate of such restarts. A client repeats a request whose coordinator has stopped.
+	panicRetryDelay = time.Minute
+)
+
+// containPanic must be deferred by code that changes only the run's load and scoreboard.
+func (core *Core) containPanic(run *activeRun) {
+	if cause := recover(); cause != nil {
+		core.abortRun(run, run.schedule.AcceptPanic(cause))
+	}
+}
+
+// runCallback calls a continuation of a request, which no reload would complete after a panic.
+func (run *activeRun) runCallback(callback func()) {
+	defer run.uid.TagPanic()
+	callback()
+}
+
+// loadAfterFailure replaces a load that has ended with cause.
+func (core *Core) loadAfterFailure(run *activeRun, cause error, failureCount int) {
+	if failure, isPanic := errors.AsType[*world.RunPanic](cause); isPanic {
+		isOld := func(panicTime time.Duration) bool { return core.now-panicTime > panicWindow }
+		run.panicTimes = append(slices.DeleteFunc(run.panicTimes, isOld), core.now)
+		if len(run.panicTimes) >= maxPanicCount {
+			core.refuseFailedRun(run, describePanic(failure))
+			return
+		}
+	}
+	core.startLoadAfter(run, failureCount)
+}
 
 // refuseFailedRun replaces the load of a run that is not loaded.
 func (core *Core) refuseFailedRun(run *activeRun, cause string) {

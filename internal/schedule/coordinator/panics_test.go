@@ -8,15 +8,66 @@ import (
 	"outstep/internal/world"
 )
 
-func TestARunWhoseSchedulingPanicsIsPausedUntilItIsResumed(t *testing.T) {
+func (f *fixture) deliverInvalidStep() {
+	event := f.readFeed(0).(StepsReceived)
+	event.Steps[0].Agent = 99
+	f.handleEvents(event)
+}
+
+func TestAPanicReloadsItsRunAndOnlyFrequentOnesPauseIt(t *testing.T) {
+	f := newFixture(t)
+	f.containsPanics = true
+	f.startCore()
+	f.openSession(1)
+	for index := range 2*maxPanicCount - 2 {
+		if index == maxPanicCount-1 {
+			f.advanceTime(panicWindow + 1)
+		}
+		f.sent.Tasks = nil
+		f.deliverInvalidStep()
+		f.echoBarrier(1)
+		require.Equal(t, running, f.entry.GetState())
+		require.Len(t, f.listRechecks(), 2)
+		require.Empty(t, f.listCalledSteps())
+	}
+	f.deliverInvalidStep()
+	f.echoBarrier(1)
+	f.echoBarrier(1)
+	require.Equal(t, paused, f.entry.GetState())
+	require.Contains(t, f.entry.GetReason(), "index out of range")
+	require.Empty(t, f.sent.EndedSessions)
+
+	f.advanceTime(panicRetryDelay)
+	f.requestState(running)
+	require.NoError(t, f.takeReply().Err)
+	require.Equal(t, phaseLoaded, f.core.runs[runUID].load.phase)
+}
+
+func TestTasksOfARunThatPanicsAreNeitherSentNorCounted(t *testing.T) {
+	f, taskCount := newFixture(t), 0
+	f.containsPanics, f.getNeighborBuffer = true, func() []world.Neighbor {
+		if taskCount++; taskCount == 2 {
+			panic("planted")
+		}
+		return nil
+	}
+	f.startCore()
+	f.openSession(1)
+	require.Equal(t, 2, taskCount)
+	require.Empty(t, f.sent.Tasks)
+	require.Zero(t, f.core.GetStatistics().BusySlotCount)
+	f.echoBarrier(1)
+	require.Equal(t, listBothSteps(1), f.listCalledSteps())
+	require.EqualValues(t, 2, f.core.runs[runUID].schedule.GetStatistics().CallCount)
+}
+
+func TestARunWhosePanicEndsTheCoreIsPausedUntilItIsResumed(t *testing.T) {
 	f := newFixture(t)
 	f.startCore()
 	var failure *world.RunPanic
 	func() {
 		defer func() { failure = recover().(*world.RunPanic) }()
-		event := f.readFeed(0).(StepsReceived)
-		event.Steps[0].Agent = 99
-		f.handleEvents(event)
+		f.deliverInvalidStep()
 	}()
 	require.EqualValues(t, runUID, failure.Run)
 

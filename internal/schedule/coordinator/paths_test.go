@@ -65,9 +65,9 @@ func TestStandbyIsUnusableNearTheEndOfAPathsPrefix(t *testing.T) {
 func TestPathsAboveTheirBudgetDoNotEndTheCore(t *testing.T) {
 	f := newWalkFixture(t, 0)
 	f.startCore()
-	for f.sent.Err == nil && f.entry.State == running {
+	for f.sent.Rollbacks == nil && f.entry.State == running {
 		f.handleEvents(f.readFeed(0), f.readFeed(1))
 	}
-	require.NoError(t, f.sent.Err)
+	require.NoError(t, f.sent.Rollbacks)
 	require.Equal(t, completed, f.entry.State)
 }

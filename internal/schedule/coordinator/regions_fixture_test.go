@@ -90,7 +90,7 @@ func (f *regionFixture) handleEvents(events ...Event) {
 		f.core.Handle(f.now, event)
 	}
 	output := f.core.Decide(f.now)
-	require.NoError(f, output.Err)
+	require.NoError(f, output.Rollbacks)
 	f.sent.Tasks, f.sent.Barrier = append(f.sent.Tasks, output.Tasks...), max(f.sent.Barrier, output.Barrier)
 	f.sent.CanceledOperations = append(f.sent.CanceledOperations, output.CanceledOperations...)
 	var results []Event

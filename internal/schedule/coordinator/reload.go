@@ -1,9 +1,15 @@
 package coordinator
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+
+	"outstep/internal/world"
+)
 
 // A loaded run is loaded again, in a new generation, if its last step or highest max_skew rises, its tables lack a
-// path or a state, or its list of reopenings is full. No other run notices, and no call is repeated:
+// path or a state, its list of reopenings is full, or a rollback or panic aborts it. No other run notices, and no call
+// is repeated:
 //
 //  1. The dispatcher keeps the run's calls, as calls that need a recheck, and starts no other.
 //  2. Every worker takes the generation from those calls, as at the end of a session. A shard acknowledges a record of
@@ -33,22 +39,53 @@ func (core *Core) reloadIfExtended(run *activeRun) {
 // startReloads follows the execution of the dispatcher's decisions, some of which need the load.
 func (core *Core) startReloads() {
 	for _, run := range core.reloadingRuns {
-		if core.runs[run.uid] == run {
-			core.unloadRun(run)
+		if core.runs[run.uid] == run && run.load.reloadCause != nil {
+			core.logger.Info("reloading run", "run", run.description.GetName(), "cause", run.load.reloadCause)
+			core.unloadRun(run, run.load.reloadCause)
 		}
 	}
 	core.reloadingRuns = nil
 }
 
-func (core *Core) unloadRun(run *activeRun) {
+func (run *activeRun) isAborted() bool { return run.schedule.GetAbortCause() != nil }
+
+// abortRun follows the discovery that the run's load may be wrong.
+func (core *Core) abortRun(run *activeRun, cause error) {
+	run.schedule.Abort(cause)
+	core.abortedRuns, core.needsDecision = append(core.abortedRuns, run), true
+}
+
+// unloadAbortedRuns precedes the next event, so that none uses an aborted load.
+func (core *Core) unloadAbortedRuns() {
+	for index := 0; index < len(core.abortedRuns); index++ {
+		run := core.abortedRuns[index]
+		cause := run.schedule.GetAbortCause()
+		if cause == nil {
+			continue
+		}
+		if failure, isPanic := errors.AsType[*world.RunPanic](cause); isPanic {
+			core.logger.Error("the scheduling of a run has panicked", "run", run.description.GetName(),
+				"cause", failure.Cause, "stack", string(failure.Stack))
+		} else {
+			core.output.Rollbacks = errors.Join(core.output.Rollbacks,
+				fmt.Errorf("run %q: %w", run.description.GetName(), cause))
+		}
+		if core.runs[run.uid] == run {
+			core.unloadRun(run, cause)
+		}
+	}
+	core.abortedRuns = nil
+}
+
+func (core *Core) unloadRun(run *activeRun, cause error) {
+	defer run.uid.TagPanic()
 	previous := run.load
-	core.logger.Info("reloading run", "run", run.description.GetName(), "cause", previous.reloadCause)
 	run.highestSentStep = max(run.highestSentStep, run.schedule.FindHighestStartedStep())
 	core.revokeRegions(run, "the run is loaded again")
 	core.endLoad(previous)
 	waiting := &load{
 		spec: previous.spec, feeds: make([]feed, core.shardCount),
-		keepsHistories: previous.keepsHistories || previous.board.KeepsHistories(),
+		keepsHistories: previous.keepsHistories || previous.board != nil && previous.board.KeepsHistories(),
 	}
 	run.load, run.heldResults = waiting, run.heldResults[:0]
 	run.schedule.Unload(previous.spec)
@@ -70,7 +107,7 @@ func (core *Core) unloadRun(run *activeRun) {
 	core.getUnsentBarrier(run).revokesGeneration = true
 	core.afterBarrier(run, func() {
 		if waiting.phase != phaseEnded {
-			core.startLoad(run)
+			core.loadAfterFailure(run, cause, 0)
 		}
 	})
 }

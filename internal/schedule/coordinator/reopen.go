@@ -116,10 +116,10 @@ func (core *Core) publishReopening(run *activeRun, shard int, number uint64) {
 	countDown := newCountdown(core.shardCount, func() {
 		state.confirmedNumber = max(state.confirmedNumber, number)
 		core.applyBufferedSteps(run, shard)
-		for len(state.callbacks) > 0 && state.confirmedNumber == state.latestNumber {
+		for len(state.callbacks) > 0 && state.confirmedNumber == state.latestNumber && !run.isAborted() {
 			callback := state.callbacks[0]
 			state.callbacks = state.callbacks[1:]
-			callback()
+			run.runCallback(callback)
 		}
 	})
 	for target := range core.shardCount {

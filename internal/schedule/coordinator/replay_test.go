@@ -111,7 +111,7 @@ func (r *replay) runToCompletion() {
 		r.tick++
 		events := r.takeEvents()
 		output := r.runCore(events)
-		require.NoError(r, output.Err)
+		require.NoError(r, output.Rollbacks)
 		if deadline, ok := r.core.GetDeadline(); len(events) > 0 || ok && deadline == 0 {
 			lastEventTick = r.tick
 		} else if r.tick > lastEventTick+100_000 {

@@ -100,7 +100,7 @@ func (core *Core) cancelOperationsOf(owner *load) {
 
 func (event StepsReceived) applyTo(core *Core) {
 	if following := core.operations[event.Operation]; following != nil {
-		defer following.Run.TagPanic()
+		defer core.containPanic(core.runs[following.Run])
 		following.onSteps(event)
 	}
 }
@@ -108,6 +108,9 @@ func (event StepsReceived) applyTo(core *Core) {
 func (event OperationEnded) applyTo(core *Core) {
 	if ended := core.operations[event.Operation]; ended != nil {
 		defer ended.Run.TagPanic()
+		if run := core.runs[ended.Run]; run != nil && run.load == ended.load {
+			defer core.containPanic(run)
+		}
 		delete(core.operations, event.Operation)
 		ended.onEnd(event)
 	}

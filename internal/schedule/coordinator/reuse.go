@@ -156,7 +156,7 @@ func (core *Core) startLookups() {
 		if core.now < run.reuse.originLoadDeadline {
 			continue
 		}
-		if lookups := run.takeLookups(); len(lookups) > 0 {
+		if lookups := core.takeLookups(run); len(lookups) > 0 && !run.isAborted() {
 			core.startLookupBatch(run, lookups, origin != nil && origin.isPaused && origin.load.phase == phaseLoaded)
 		} else if run.isPaused {
 			run.reuse.latest = LookupResult{} // Frees the cache.
@@ -164,8 +164,8 @@ func (core *Core) startLookups() {
 	}
 }
 
-func (run *activeRun) takeLookups() (lookups []Lookup) {
-	defer run.uid.TagPanic()
+func (core *Core) takeLookups(run *activeRun) (lookups []Lookup) {
+	defer core.containPanic(run)
 	lastStep, neighborCount := world.Step(world.MaxStep), 0
 	if run.reuse.latestClock == run.schedule.GetLowestClock() {
 		lastStep = cmp.Or(run.reuse.latest.StepLimit, lastStep)

@@ -30,6 +30,8 @@ type activeRun struct {
 	provenanceState
 	stepCapState
 	cache cacheMonitor
+	// panicTimes has the recent panics of its loads.
+	panicTimes []time.Duration
 
 	// holdCount is the number of unfinished state changes. No call starts during one.
 	holdCount    int
@@ -104,7 +106,7 @@ func (core *Core) startRunIfReady(run *activeRun) {
 }
 
 func (run *activeRun) formatPauseReason(pause dispatch.Pause) string {
-	if pause.Step == nil {
+	if pause.Step == nil || run.load.ids == nil {
 		return pause.Cause
 	}
 	return fmt.Sprintf("agent %q, step %d: %s", run.load.getID(pause.Step.Agent), pause.Step.Step, pause.Cause)

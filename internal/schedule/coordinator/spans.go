@@ -89,7 +89,7 @@ func (queue *spanQueue) addSpans(values *valueTable, last world.AgentStep) {
 }
 
 func (core *Core) saveIdleSteps(run *activeRun, steps []world.AgentStep) {
-	defer run.uid.TagPanic()
+	defer core.containPanic(run)
 	values, feeds := run.load.values, run.load.feeds
 	for _, last := range steps {
 		queue := &feeds[last.Agent.GetShard(core.shardCount)].spans

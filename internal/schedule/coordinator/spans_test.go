@@ -38,15 +38,14 @@ func TestSpanLostBeforeItsFeedDeliveredItIsProposedAgain(t *testing.T) {
 	require.Equal(t, 2, f.shards[1].spanProposalCount)
 }
 
-func TestSpanLostAfterItsFeedDeliveredItStopsTheCore(t *testing.T) {
+func TestSpanLostAfterItsFeedDeliveredItReloadsTheRun(t *testing.T) {
 	f := newIdleFixture(t)
 	f.startCore()
 	f.handleEvents(f.readFeed(1))
 	f.shards[1].clock = 4
 	f.handleEvents(f.readFeed(1))
-	require.ErrorContains(t, f.sent.Err, "shard 1 has 4 saved steps, but had 10")
+	require.ErrorContains(t, f.sent.Rollbacks, "shard 1 has 4 saved steps, but had 10")
 
-	f.startCore()
 	f.handleEvents(f.readFeed(1))
 	require.Equal(t, completed, f.entry.State)
 	require.Equal(t, 1, f.shards[0].spanProposalCount)

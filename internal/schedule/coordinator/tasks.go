@@ -7,11 +7,35 @@ import (
 	"outstep/internal/world"
 )
 
-// buildTasks uses several cores, since buildTask only reads the runs.
+// buildTasks withdraws the starts of aborted runs, whose inputs may be wrong.
 func (core *Core) buildTasks(starts []dispatch.Start) {
-	if len(starts) == 0 {
-		return
+	for isBuilt := false; !isBuilt; isBuilt = core.tryBuildTasks(starts) {
+		if len(core.abortedRuns) > 0 {
+			starts = slices.DeleteFunc(starts, func(start dispatch.Start) bool {
+				run := core.runs[start.Run]
+				if run.isAborted() {
+					run.schedule.WithdrawStart(core.now, &start)
+				}
+				return run.isAborted()
+			})
+		}
 	}
+}
+
+// tryBuildTasks uses several cores, since buildTask only reads the runs. It returns false if a panic has aborted one.
+func (core *Core) tryBuildTasks(starts []dispatch.Start) (isBuilt bool) {
+	if core.output.Tasks = core.output.Tasks[:0]; len(starts) == 0 {
+		return true
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			failure := world.RunUID(0).WrapPanic(cause)
+			if failure.Run == 0 || !core.dispatcher.ContainsPanics {
+				panic(failure)
+			}
+			core.abortRun(core.runs[failure.Run], failure)
+		}
+	}()
 	core.closeSentSteps(starts)
 	core.output.Tasks = slices.Grow(core.output.Tasks, len(starts))[:len(starts)]
 	core.execution.RunRanges(len(starts), func(first, end int) {
@@ -45,6 +69,7 @@ func (core *Core) buildTasks(starts []dispatch.Start) {
 			core.output.Tasks[index].keepInput()
 		}
 	}
+	return true
 }
 
 func (core *Core) buildTask(task *Task, run *activeRun, start *dispatch.Start) {

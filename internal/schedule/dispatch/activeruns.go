@@ -63,17 +63,18 @@ func (run *Run) markChanged() {
 	}
 }
 
-// visitRuns attributes a panic to the run that it is visiting, which the next coordinator then pauses.
+// visitRuns omits the aborted runs.
 func visitRuns(runs []*Run, visit func(*Run)) {
-	var current *Run
-	defer func() {
-		if cause := recover(); cause != nil {
-			panic(current.uid.WrapPanic(cause))
+	for _, run := range runs {
+		if run.abortCause == nil {
+			run.callWithContainment(visit)
 		}
-	}()
-	for _, current = range runs {
-		visit(current)
 	}
+}
+
+func (run *Run) callWithContainment(visit func(*Run)) {
+	defer run.ContainPanic()
+	visit(run)
 }
 
 // beginPass adds to changedRuns the other runs that the decision must visit.
@@ -96,6 +97,9 @@ func (dispatcher *Dispatcher) beginPass(now time.Duration) {
 // endPass restores the invariants for changedRuns, and empties it.
 func (dispatcher *Dispatcher) endPass(now time.Duration) {
 	for _, run := range dispatcher.changedRuns {
+		if run.abortCause != nil {
+			dispatcher.pending.AbortedRuns = append(dispatcher.pending.AbortedRuns, run.uid)
+		}
 		run.isChanged, run.isDeferred = false, run.isRunning() && run.defersScoreboardWork()
 		if run.queued.runningCount != run.callCounts.running || run.queued.position == 0 {
 			dispatcher.queue.updateRun(now, run)

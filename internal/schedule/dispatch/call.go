@@ -115,6 +115,7 @@ func (call *call) getAssignment() Assignment { return Assignment{WorkerID(call.w
 func (run *Run) startCall(
 	now time.Duration, step world.AgentStep, kind callKind, target routing.Placement,
 ) (*call, *Start) {
+	defer run.uid.TagPanic()
 	dispatcher, worker := run.dispatcher, target.Worker.Session.(*worker)
 	dispatcher.lastCallID++
 	if kind == kindOrdinary && !run.agents[step.Agent].IsReleased {
@@ -167,6 +168,9 @@ func (run *Run) startCall(
 
 // setCallState updates every list and counter that depends on the call's state.
 func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
+	if call.run != nil {
+		defer call.run.uid.TagPanic()
+	}
 	previous := call.state
 	dispatcher.countCall(call, -1)
 	call.state = state
@@ -290,7 +294,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	}
 	var cause failureCause
 	if call.endpoint != nil && !call.isWaiting {
-		cause = call.run.updateEndpoint(now, call, report)
+		call.run.callWithContainment(func(run *Run) { cause = run.updateEndpoint(now, call, report) })
 	}
 	if report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
 		call.worker.ResponseGap = routing.ResponseGap{StartTime: now}
@@ -300,26 +304,21 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	run := call.run
 	if run != nil {
 		run.recordCost(now, call, report)
-		run.callCounters.observeReport(report)
-		run.bottleneckMeter.observeReport(now-call.startTime, report)
-		run.speculation.observeReport(now, call, report)
-		run.ready.ObserveReport(call.AgentStep, call.measurement, report, now-call.startTime, call.isStartTimeKnown)
+		run.observeReport(now, call, report)
 		call.worker.NeedsDeepPrefetch = run.needsDeepPrefetch() ||
 			run.isDistant(call.worker.roundTripTime, minDeepIdleShare)
 		call.worker.TakesBatches = dispatcher.statistics.ReportInterval > 0
 	}
-	switch isAttached := call.state.isAttached(); {
-	case isAttached && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED:
-		dispatcher.setCallState(call, callSucceeded)
-		run.speculation.resolveCall(call)
-	case isAttached && (call.kind == kindGuess || call.kind == kindAnnounced && run.isUncertain(call.Step)):
-		dispatcher.setCallState(call, callEnded)
-		run.deferFailure(now, call, report, cause)
-	case isAttached && !call.kind.isSpeculative():
-		dispatcher.setCallState(call, callEnded)
-		run.retryStep(now, call, report, cause)
-	default:
-		dispatcher.setCallState(call, callEnded)
+	wasAttached, nextState := call.state.isAttached(), callEnded
+	if wasAttached && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED {
+		nextState = callSucceeded
+	}
+	dispatcher.setCallState(call, nextState)
+	if wasAttached {
+		run.continueStep(now, call, report, cause)
+	}
+	if run != nil && run.abortCause != nil {
+		run.activate()
 	}
 	if wasWaiting {
 		call.worker.removeWaitingCall(call)
@@ -327,6 +326,28 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		dispatcher.startWaitingCall(now, call.worker)
 	}
 	dispatcher.closeWorkerIfDrained(call.worker)
+}
+
+func (run *Run) observeReport(now time.Duration, call *call, report *pb.CallReport) {
+	defer run.ContainPanic()
+	run.callCounters.observeReport(report)
+	run.bottleneckMeter.observeReport(now-call.startTime, report)
+	run.speculation.observeReport(now, call, report)
+	run.ready.ObserveReport(call.AgentStep, call.measurement, report, now-call.startTime, call.isStartTimeKnown)
+}
+
+// continueStep follows the report of a call that was attached.
+func (run *Run) continueStep(now time.Duration, call *call, report *pb.CallReport, cause failureCause) {
+	defer run.ContainPanic()
+	switch {
+	case run.abortCause != nil:
+	case call.state == callSucceeded:
+		run.speculation.resolveCall(call)
+	case call.kind == kindGuess || call.kind == kindAnnounced && run.isUncertain(call.Step):
+		run.deferFailure(now, call, report, cause)
+	case !call.kind.isSpeculative():
+		run.retryStep(now, call, report, cause)
+	}
 }
 
 // identifyRecord ends the calls of a saved step that has had several, and counts the usage of all but the record's.

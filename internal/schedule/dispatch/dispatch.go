@@ -47,6 +47,8 @@ type Decisions struct {
 	InputReads []InputRead
 	// Extensions are running calls whose timeout begins again.
 	Extensions []Assignment
+	// The caller withdraws the Starts of AbortedRuns, and unloads them.
+	AbortedRuns []world.RunUID
 }
 
 // Assignment names a call and the worker that holds it.
@@ -101,6 +103,8 @@ type Dispatcher struct {
 	Executor scoreboard.Executor
 	// The zero value selects defaultReportPolicy.
 	ReportPolicy ReportPolicy
+	// Unless ContainsPanics, every panic reaches the caller.
+	ContainsPanics bool
 
 	runs            []*Run
 	workers         map[WorkerID]*worker
@@ -241,7 +245,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.returned = dispatcher.pending
 	dispatcher.pending = Decisions{
 		spare.Starts[:0], spare.Confirms[:0], spare.Cancels[:0], spare.Pauses[:0], spare.LedgerSaves[:0],
-		spare.LostCalls[:0], spare.IdleSaves[:0], nil, nil,
+		spare.LostCalls[:0], spare.IdleSaves[:0], nil, nil, nil,
 	}
 	return &dispatcher.returned
 }
@@ -307,7 +311,7 @@ func (dispatcher *Dispatcher) startQueuedCalls(now time.Duration, isPrefetch boo
 }
 
 func (run *Run) startQueuedCall(now time.Duration, isPrefetch bool) (isStarted bool) {
-	defer run.uid.TagPanic()
+	defer run.ContainPanic()
 	step, target, measurement := run.ready.Take(now, isPrefetch)
 	if target.Worker == nil {
 		return false

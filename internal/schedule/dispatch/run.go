@@ -34,6 +34,8 @@ type Run struct {
 	board           *scoreboard.Scoreboard
 	savedStepCount  int64
 	started, paused bool
+	// abortCause is set from Abort until Unload.
+	abortCause error
 	// These are set while the run is in Dispatcher.activeRuns and changedRuns. RemoveRun sets isChanged for good.
 	isActive, isChanged bool
 	// isDeferred is set if the run's routine events may wait for the next full pass.
@@ -161,7 +163,7 @@ func (dispatcher *Dispatcher) findRun(uid world.RunUID) *Run { return dispatcher
 // Start allows calls, after Load. To repeat no call, the caller first lets every
 // worker announce its calls, and then reports every step saved up to that moment.
 func (run *Run) Start() {
-	if run.started {
+	if run.started || run.abortCause != nil {
 		return
 	}
 	run.started = true

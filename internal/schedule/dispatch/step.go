@@ -60,9 +60,9 @@ func (run *Run) defersScoreboardWork() bool {
 
 // drainScoreboard fills readyBuffer. It changes nothing of the dispatcher or of another run.
 func (run *Run) drainScoreboard() {
-	defer run.uid.TagPanic()
+	defer run.ContainPanic()
 	run.readyBuffer = run.readyBuffer[:0]
-	if run.board != nil && (run.dispatcher.isFullPass || !run.defersScoreboardWork()) {
+	if run.board != nil && run.abortCause == nil && (run.dispatcher.isFullPass || !run.defersScoreboardWork()) {
 		run.readyBuffer = run.board.DrainReady(run.readyBuffer)
 	}
 }

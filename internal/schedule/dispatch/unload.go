@@ -9,8 +9,8 @@ import (
 )
 
 // Unload returns the run to its state before Load, as if a new dispatcher had adopted its calls. The ledger, the limits
-// and what is known about the endpoints stay. It directly follows Decide, and the caller then revokes the run's
-// generation on every worker, so that each call needs the recheck that the next Load brings.
+// and what is known about the endpoints stay. The caller has executed the latest decision, and then revokes the
+// run's generation on every worker, so that each call needs the recheck that the next Load brings.
 func (run *Run) Unload(spec *pb.RunSpec) {
 	dispatcher := run.dispatcher
 	run.activate()
@@ -30,7 +30,7 @@ func (run *Run) Unload(spec *pb.RunSpec) {
 	run.board, run.agents, run.started, run.savedStepCount = nil, nil, false, 0
 	run.agentCount, run.retries, run.undecided = spec.GetAgentCount(), newRetryTable(), undecidedResults{}
 	run.bypass, run.reuse, run.idleSaves, run.failures = windowBypass{}, reuseQueue{}, idleSaves{}, failureLog{}
-	run.guesses = guessTable{}
+	run.guesses, run.abortCause = guessTable{}, nil
 	run.createQueues()
 	run.ready.SetDispatchOrder(run.model.GetDispatchOrder())
 	run.ready.SetRunningCount(run.callCounts.running)
@@ -50,6 +50,12 @@ func (run *Run) Unload(spec *pb.RunSpec) {
 		dispatcher.countCall(call, 1)
 		run.attachCall(call)
 	}
+	dispatcher.pending.LostCalls = slices.DeleteFunc(dispatcher.pending.LostCalls, func(lost LostCall) bool {
+		if lost.Run == run.uid {
+			dispatcher.RequeueCall(lost) // Load brings every saved step.
+		}
+		return lost.Run == run.uid
+	})
 }
 
 // SetFinalStep gives a run that is not loaded the last step of its spec.

@@ -98,7 +98,7 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 		StandbyStepCount: service.tuning.StandbyStepCount, RegionPolicy: service.tuning.RegionPolicy,
 		PathPolicy: service.tuning.PathPolicy, FailedRuns: service.failedRuns,
 		Execution: service.tuning.getExecution(), GetNeighborBuffer: getNeighborBuffer,
-		ReportPolicy: service.tuning.ReportPolicy,
+		ReportPolicy: service.tuning.ReportPolicy, ContainsPanics: true,
 	})
 	driver.maxDirectSessionCount = cmp.Or(
 		service.tuning.MaxDirectSessionCount, directSessionsPerCore*runtime.GOMAXPROCS(0))
@@ -134,8 +134,8 @@ func (driver *driver) runLoop() (err error) {
 		}
 		decisionStartTime := time.Now()
 		output := driver.core.Decide(driver.now)
-		if output.Err != nil {
-			return output.Err
+		if output.Rollbacks != nil {
+			slog.Warn("reloading runs after a rollback", "cause", output.Rollbacks)
 		}
 		driver.workerCount.Store(int64(driver.core.CountListedWorkers()))
 		driver.executeOutput(&output)

@@ -82,7 +82,7 @@ func (run *delegatedRun) handleEvents(events ...coordinator.Event) {
 	for ; len(events) > 0; events = events[1:] {
 		run.core.Handle(run.now, events[0])
 		output := run.core.Decide(run.now)
-		require.NoError(run, output.Err)
+		require.NoError(run, output.Rollbacks)
 		run.unsentTasks = append(run.unsentTasks, output.Tasks...)
 		for range output.Commands {
 			events = append(events, coordinator.CommandApplied{})
