@@ -33,16 +33,28 @@ The dispatcher already knows every call, so it only demotes them to calls that n
 Extending a completed run had also ended the session of each worker that had served it, since the input codec's table is valid for only one
 generation of a run. Both sides now empty the table when a run's generation changes.
 
-A rollback still ends the core. It concerns every run on that shard, and no barrier may delay the fencing of a history that is known to be wrong.
+## Rollbacks
+
+A rollback at first still ended the core, on the guess that no barrier may delay the fencing of a wrong history. That was wrong: a new core also waits for an election or
+a reconnection before it opens the shards, and the sealed shard saves nothing meanwhile. So it now aborts the load. Unlike other reloads, that happens before the next event,
+because the scoreboard may have applied half of a feed message.
 
 ## Panics
 
-A panic in one run's scoreboard ended the server with its replicas, and the next coordinator would load the same run. Recovering in place is unsafe,
-because the run shares counters and queues with the others. So the driver discards the core, which costs the other runs one failover without an election.
-The code that works on one run, which now includes its reports, starts, timers and ledger, tags its panics, and the next core pauses that run without loading it. A panic during a load needs no new core.
+A panic in one run's scoreboard ended the server with its replicas, and the next coordinator would load the same run. At first the driver discarded the core, since the run
+shares counters and queues with the others, and the next core paused the run. That cost the other runs a failover, and a night to the run whose panic would not have recurred.
+
+| Option | Objection |
+| --- | --- |
+| Recover around each event and decision | The rest of that message or decision belongs to other runs, and would be lost. |
+| Recount the shared counters from the calls | It repeats every invariant of the dispatcher in code that almost never runs. |
+| **Recover around each unit of one run's work, and reload the run** | A panic within the few functions that update shared counters or a ledger must still end the core. |
+
+The tasks of an aborted run are withdrawn from the decision as unbilled cancellations. The third panic within an hour pauses the run. Only the server contains
+panics, so that no test hides one.
 
 With a panic planted in a real server, the other run completed with exactly one call a step and passed `verify`. But a `resume` of the paused run
 panicked before its reply, so the command repeated it for 30 s, and each attempt restarted the core. A run is now loaded again at most once a minute.
 
-The list of such runs is not saved, so each server that becomes the coordinator may panic once. A saved mark would have to be cleared by the upgrade that
+The list of such runs is not saved, so each server that becomes the coordinator may panic again. A saved mark would have to be cleared by the upgrade that
 fixes the bug. A panic in the code that all runs share has no tag: the servers survive it, but scheduling restarts for as long as it recurs.

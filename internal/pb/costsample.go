@@ -24,7 +24,7 @@ const (
 	MaxExcessCalls = 8
 	// MaxAssumedCost is a long prompt in tokens.
 	MaxAssumedCost = 10_000
-	// After n calls at the highest cost, a call is assumed to cost at most marginScale/n times that, or minMargin times.
+	// After n calls at the highest cost, the ceiling is marginScale/n times that cost, but at least minMargin times.
 	marginScale, minMargin = 1e6, 10
 	// A fraction is a price, which follows whole prompts from the first call on.
 	maxPriceMargin = 100
