@@ -52,6 +52,8 @@ type driver struct {
 
 	// largeActions has an element for each queued action of postAction.
 	largeActions chan struct{}
+	// priorityActions overtake actions; see postPriorityAction.
+	priorityActions chan func()
 
 	// actions run on the loop's goroutine, which alone uses the fields below.
 	actions          chan func()
@@ -76,6 +78,7 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 		operations:   map[coordinator.OperationID]context.CancelFunc{},
 		replies:      map[coordinator.RequestID]chan<- coordinator.Reply{},
 	}
+	driver.priorityActions = make(chan func(), maxLargeActionCount)
 	driver.staging.stagedBytes = make([]atomic.Int64, driver.shardCount)
 	// An earlier driver of the same term may have left unapplied commands, which precede this empty one.
 	if err := driver.applyCommand(ctx, nil); err != nil {
@@ -116,6 +119,7 @@ func (driver *driver) runLoop() (err error) {
 		action := func() {}
 		select {
 		case action = <-driver.actions:
+		case action = <-driver.priorityActions:
 		case <-driver.commandApplied:
 		case <-timer.C:
 		case <-driver.ctx.Done():
@@ -128,9 +132,11 @@ func (driver *driver) runLoop() (err error) {
 			driver.core.Handle(driver.now, coordinator.CommandApplied{})
 		}
 		action()
-		endTime := driver.now + max(maxHandleDuration, decisionDuration)
-		for count := len(driver.actions); count > 0 && time.Since(startTime) < endTime; count-- {
-			(<-driver.actions)()
+		for _, queue := range [...]chan func(){driver.priorityActions, driver.actions} { // Neither starves the other.
+			endTime := time.Since(startTime) + max(maxHandleDuration, decisionDuration)
+			for count := len(queue); count > 0 && time.Since(startTime) < endTime; count-- {
+				(<-queue)()
+			}
 		}
 		decisionStartTime := time.Now()
 		output := driver.core.Decide(driver.now)
@@ -190,6 +196,20 @@ func (driver *driver) postSmallAction(action func()) {
 	case driver.actions <- action:
 	case <-driver.ctx.Done():
 	}
+}
+
+// postPriorityAction is postAction for a client's request or an operation's only result. A command or a load consists
+// of several such events in a row, and each would otherwise wait for the whole backlog of reports and saved steps.
+// Overtaking those equals a delay of them in the network, but the actions of one source must use one queue.
+func (driver *driver) postPriorityAction(action func()) {
+	select {
+	case driver.priorityActions <- action:
+	case <-driver.ctx.Done():
+	}
+}
+
+func (driver *driver) postPriorityEvent(event coordinator.Event) {
+	driver.postPriorityAction(func() { driver.core.Handle(driver.now, event) })
 }
 
 func (driver *driver) postEvent(event coordinator.Event) {

@@ -43,7 +43,7 @@ func (driver *driver) sendRequest(
 		return coordinator.Reply{}, errNotCoordinator
 	}
 	id, replies := coordinator.RequestID(driver.lastID.Add(1)), make(chan coordinator.Reply, 1)
-	driver.postAction(func() {
+	driver.postPriorityAction(func() {
 		if ctx.Err() == nil {
 			driver.replies[id] = replies
 			driver.core.Handle(driver.now, buildEvent(id))
@@ -54,7 +54,7 @@ func (driver *driver) sendRequest(
 		return reply, convertRefusal(reply.Err)
 	case <-driver.ctx.Done():
 	case <-ctx.Done():
-		driver.postEvent(coordinator.RequestAbandoned{Request: id})
+		driver.postPriorityEvent(coordinator.RequestAbandoned{Request: id})
 	}
 	return coordinator.Reply{}, errNotCoordinator
 }
@@ -129,7 +129,7 @@ func inspectCore[Result any](
 	}
 	var result *Result
 	done := make(chan struct{})
-	driver.postAction(func() {
+	driver.postPriorityAction(func() {
 		result, err = inspect(driver.core, driver.now)
 		close(done)
 	})

@@ -75,7 +75,11 @@ func (driver *driver) startOperation(operation coordinator.Operation) {
 		case code != codes.OK && count >= minLoggedFailureCount && bits.OnesCount(count) == 1:
 			slog.Warn("requests to a shard keep failing; retrying", "shard", operation.Shard, "error", result.Err)
 		}
-		driver.postAction(func() {
+		postAction := driver.postPriorityAction
+		if operation.Kind == coordinator.Follow { // Its end must not overtake its steps.
+			postAction = driver.postAction
+		}
+		postAction(func() {
 			driver.endOperation(operation.ID)
 			driver.core.Handle(driver.now, result)
 		})

@@ -76,7 +76,7 @@ func (catalog submissionCatalog) UpdateRun(
 }
 
 func (catalog submissionCatalog) AbandonRun(uid world.RunUID) {
-	catalog.postEvent(coordinator.SubmissionEnded{Run: uid})
+	catalog.postPriorityEvent(coordinator.SubmissionEnded{Run: uid})
 }
 
 func (catalog submissionCatalog) Propose(ctx context.Context, shard int, command *pb.Command) error {

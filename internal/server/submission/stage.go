@@ -29,12 +29,11 @@ func createOnShards(ctx context.Context, catalog Catalog, entry *pb.Run) error {
 		RunUid: entry.GetUid(), AgentCount: spec.GetAgentCount(), HasBirths: spec.HasBirths(),
 		FirstStep: spec.GetFirstStep(), LastStep: spec.GetSteps(), MaxUsageNames: pb.MaxUsageNames,
 	}}}
+	proposals, ctx := errgroup.WithContext(ctx)
 	for shard := range catalog.GetShardCount() {
-		if err := catalog.Propose(ctx, shard, create); err != nil {
-			return err
-		}
+		proposals.Go(func() error { return catalog.Propose(ctx, shard, create) })
 	}
-	return nil
+	return proposals.Wait()
 }
 
 // stageRun writes the stream's agents to the shards and returns their digest.
