@@ -9,6 +9,9 @@ paths:
   /v1/runs:
     get:
       summary: List the runs in id order
+      parameters:
+        - {name: group, in: query, description: Only the runs of this group, schema: {type: string}}
+        - {name: label, in: query, description: "Only the runs with this label, as KEY=VALUE; if repeated, with all of them", schema: {type: array, items: {type: string}}}
       responses:
         "200":
           description: The status of every run

@@ -176,7 +176,7 @@ func printArchivedRuns(command *cobra.Command, flag archiveFlag, selection *runS
 	for _, run := range runs {
 		status := httpapi.BuildStoredStatus(run.Entry, run.GetProgress())
 		status.ArchivedStep = new(status.MinStep)
-		if !selection.excludes(status) {
+		if selection.filter.Matches(status.Group, status.Labels) {
 			statuses = append(statuses, status)
 		}
 	}

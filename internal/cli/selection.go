@@ -21,29 +21,20 @@ const selectionUsage = "(ID... | --group NAME | --label KEY=VALUE)"
 
 // runSelection names runs by their ids, or by their group and labels.
 type runSelection struct {
-	ids []string
-	// labels has pairs of a key and a value, all of which a run must have.
-	labels [][2]string
-	group  string
+	ids    []string
+	filter api.RunFilter
 }
 
 func (selection *runSelection) hasFilter() bool {
-	return len(selection.labels) > 0 || selection.group != ""
+	return len(selection.filter.Labels) > 0 || selection.filter.Group != ""
 }
 
 // register makes the command's arguments the ids. Unless isOptional, the command needs ids or a filter.
 func (selection *runSelection) register(command *cobra.Command, isOptional bool) {
 	command.Flags().Func("label", "select the runs with the label `KEY=VALUE`; if repeated, with all of them",
-		func(text string) error {
-			key, value, hasValue := strings.Cut(text, "=")
-			if !hasValue {
-				return errors.New("expected KEY=VALUE")
-			}
-			selection.labels = append(selection.labels, [2]string{key, value})
-			return nil
-		})
+		selection.filter.AddLabel)
 	command.Flags().Func("group", "select the runs of the group `NAME`", func(name string) error {
-		selection.group = name
+		selection.filter.Group = name
 		return settings.ValidateGroupName(name)
 	})
 	command.ValidArgsFunction = cobra.NoFileCompletions
@@ -70,11 +61,7 @@ func (selection *runSelection) register(command *cobra.Command, isOptional bool)
 // findRuns fails for an id that names no run. Without ids or a filter, it returns all runs.
 func (selection *runSelection) findRuns(ctx context.Context, cluster *client.Client) ([]*api.RunStatus, error) {
 	if len(selection.ids) == 0 {
-		list, err := cluster.ListRuns(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return slices.DeleteFunc(list.Runs, selection.excludes), nil
+		return cluster.FindRuns(ctx, selection.filter)
 	}
 	runs := make([]*api.RunStatus, len(selection.ids))
 	return runs, forEachRun(selection.ids, func(index int, id string) (err error) {
@@ -83,30 +70,21 @@ func (selection *runSelection) findRuns(ctx context.Context, cluster *client.Cli
 	})
 }
 
-func (selection *runSelection) excludes(run *api.RunStatus) bool {
-	if selection.group != "" && run.Group != selection.group {
-		return true
-	}
-	return slices.ContainsFunc(selection.labels, func(label [2]string) bool {
-		value, exists := run.Labels[label[0]]
-		return !exists || value != label[1]
-	})
-}
-
 // requireRuns is findRuns for a command that acts on the runs, to which a misspelled label must not look like success.
 func (selection *runSelection) requireRuns(ctx context.Context, cluster *client.Client) ([]*api.RunStatus, error) {
 	runs, err := selection.findRuns(ctx, cluster)
 	if err == nil && len(runs) == 0 {
 		err = errors.New("no run has all the labels of --label")
-		if selection.group != "" {
-			err = fmt.Errorf("the group %q has no run, or none with all the labels of --label", selection.group)
+		if selection.filter.Group != "" {
+			err = fmt.Errorf("the group %q has no run, or none with all the labels of --label",
+				selection.filter.Group)
 		}
 	}
 	return runs, err
 }
 
 // maxConcurrentRunCount bounds the requests that one command has in flight.
-const maxConcurrentRunCount = 16
+const maxConcurrentRunCount = 64
 
 // forEachRun visits every run, also after a failure, and returns the distinct errors in order.
 func forEachRun[Run any](runs []Run, visit func(index int, run Run) error) error {

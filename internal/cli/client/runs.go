@@ -28,6 +28,15 @@ func (client *Client) ListRuns(ctx context.Context) (*api.RunList, error) {
 	return requestJSON[api.RunList](ctx, client, request{path: "/v1/runs"})
 }
 
+// FindRuns returns the status of each run that matches filter.
+func (client *Client) FindRuns(ctx context.Context, filter api.RunFilter) ([]*api.RunStatus, error) {
+	list, err := requestJSON[api.RunList](ctx, client, request{path: "/v1/runs?" + filter.EncodeQuery()})
+	if err != nil {
+		return nil, err
+	}
+	return list.Runs, nil
+}
+
 // GetRun returns the status of a run.
 func (client *Client) GetRun(ctx context.Context, run api.RunReference) (*api.RunStatus, error) {
 	return requestJSON[api.RunStatus](ctx, client, request{path: buildRunPath(run, "")})

@@ -33,6 +33,7 @@ var parametersByRoute = map[string][]string{
 	"POST /v1/runs/{run}/resume":               {"allow_model_change", "control_version", "request_id"},
 	"POST /v1/runs/{run}/cancel":               {"control_version", "request_id"},
 	"POST /v1/runs/{run}/delete":               {"control_version", "request_id"},
+	"GET /v1/runs":                             {"group", "label"},
 	"GET /v1/cluster/servers":                  {"known_version", "wait"},
 	"GET /metrics":                             {"runs"},
 }
@@ -69,7 +70,7 @@ func (route route) checkParameters(request *http.Request) error {
 		if !slices.Contains(names, name) {
 			return newError(api.CodeInvalidArgument, "unknown query parameter %.50q; this route takes %q", name, names)
 		}
-		if len(parameters[name]) > 1 {
+		if len(parameters[name]) > 1 && name != "label" {
 			return newError(api.CodeInvalidArgument, "query parameter %q is given more than once", name)
 		}
 	}

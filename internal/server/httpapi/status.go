@@ -31,7 +31,7 @@ const (
 	controlTimeout   = time.Minute
 
 	maxBlockingStepCount = 10
-	listConcurrency      = 16
+	listConcurrency      = 64
 )
 
 var stateNames = map[pb.RunState]string{
@@ -67,6 +67,13 @@ func getReference(run *pb.Run) api.RunReference {
 
 // getStatus reads the progress after run was read, so a completed run lacks steps only after a rollback.
 func (handler *handler) getStatus(ctx context.Context, run *pb.Run) (*api.RunStatus, error) {
+	return handler.getStatusWith(ctx, run, func() *pb.Activity { return handler.getActivity(ctx, 0) })
+}
+
+// getStatusWith calls getClusterActivity if the run has ended, since the coordinator then knows nothing of it.
+func (handler *handler) getStatusWith(
+	ctx context.Context, run *pb.Run, getClusterActivity func() *pb.Activity,
+) (*api.RunStatus, error) {
 	progress, inconsistency, err := handler.Cluster.GetCheckedProgress(ctx, run)
 	if err != nil {
 		return nil, err
@@ -88,7 +95,13 @@ func (handler *handler) getStatus(ctx context.Context, run *pb.Run) (*api.RunSta
 	if isPauseDue || run.HasLostCompletion(progress) {
 		run = handler.requestHistoryCheck(ctx, run)
 	}
-	result := buildStatus(run, progress, inconsistency, handler.getActivity(ctx, run.GetUid()))
+	var activity *pb.Activity
+	if run.IsActive() {
+		activity = handler.getActivity(ctx, run.GetUid())
+	} else {
+		activity = getClusterActivity()
+	}
+	result := buildStatus(run, progress, inconsistency, activity)
 	result.ArchivedStep = handler.Archive.GetArchivedStep(run, result.MinStep)
 	return result, nil
 }
@@ -229,17 +242,25 @@ func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Re
 }
 
 func (handler *handler) serveRunList(writer http.ResponseWriter, request *http.Request) error {
+	filter, err := api.ParseRunFilter(request.URL.Query())
+	if err != nil {
+		return newError(api.CodeInvalidArgument, "%v", err)
+	}
 	runs, err := handler.listVisibleRuns(request.Context())
 	if err != nil {
 		return err
 	}
+	runs = slices.DeleteFunc(runs, func(run *pb.Run) bool {
+		return !filter.Matches(run.GetSpec().GetGroupName(), run.GetSpec().GetLabels())
+	})
 	slices.SortFunc(runs, func(a, b *pb.Run) int { return strings.Compare(a.GetName(), b.GetName()) })
 	statuses := make([]*api.RunStatus, len(runs))
 	group, ctx := errgroup.WithContext(request.Context())
 	group.SetLimit(listConcurrency)
+	getClusterActivity := sync.OnceValue(func() *pb.Activity { return handler.getActivity(ctx, 0) })
 	for index, run := range runs {
 		group.Go(func() (err error) {
-			statuses[index], err = handler.getStatus(ctx, run)
+			statuses[index], err = handler.getStatusWith(ctx, run, getClusterActivity)
 			if status.Code(err) == codes.NotFound {
 				return nil // deleted since it was listed
 			}

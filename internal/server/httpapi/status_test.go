@@ -53,3 +53,17 @@ func TestStatusJoinsNoPauseWithTheClocksAfterAResume(t *testing.T) {
 		require.Zero(t, status.PauseStep)
 	}
 }
+
+func TestRunListHasOnlyTheRunsThatMatchItsFilter(t *testing.T) {
+	handler, node := newReadingHandler(4)
+	spec := node.State.Run.Load().GetSpec()
+	spec.Group, spec.Labels = "team", map[string]string{"variant": "a=b", "day": "1"}
+	for query, expectedCount := range map[string]int{
+		"": 1, "group=team&label=variant=a=b&label=day=1": 1, "group=other": 0, "label=day=1&label=size=": 0,
+	} {
+		var list api.RunList
+		require.NoError(t, json.Unmarshal([]byte(getOutcome(t, handler, newGetRequest("/v1/runs?"+query))), &list))
+		require.Len(t, list.Runs, expectedCount, query)
+	}
+	require.Equal(t, api.CodeInvalidArgument, getOutcome(t, handler, newGetRequest("/v1/runs?label=day")))
+}
