@@ -59,8 +59,7 @@ func TestCityEqualsLockstepAfterFailoversAForkAndARestore(t *testing.T) {
 			origin := cluster.submitRun(t, path)
 			for range cap(failoverDue) {
 				waitUntil(t, "a call is blocked", func() bool { return len(failoverDue) > 0 })
-				_, body := cluster.fetchPath(t, "/v1/cluster")
-				leaderID := parseJSON[struct{ Shards []struct{ Leader int } }](t, body).Shards[0].Leader
+				leaderID := cluster.waitForLeader(t)
 				cluster.Servers[leaderID-1].Kill()
 				close(<-failoverDue)
 				require.NoError(t, cluster.Servers[leaderID-1].Restart())

@@ -26,6 +26,13 @@ type cluster struct {
 	*localcluster.Cluster
 	requestCount atomic.Int64
 	isShared     bool
+	// passedProbes has a startProbe for each that a server process has passed.
+	passedProbes sync.Map
+}
+
+type startProbe struct {
+	processID int
+	path      string
 }
 
 type sharedCluster struct {
@@ -77,10 +84,7 @@ func getSharedCluster(t *testing.T, shardCount int) *cluster {
 		})
 		require.NoError(t, err)
 		for _, server := range shared.Servers { // A test's first request may be one that is not retried.
-			waitUntil(t, server.Name+" is ready", func() bool {
-				status, _ := fetchURL(t, http.DefaultTransport, "http://"+server.Address+"/readyz", nil)
-				return status == http.StatusOK
-			})
+			shared.waitForStart(t, server, "/readyz")
 		}
 	})
 	require.NotNil(t, shared.Cluster, "the shared cluster did not start")
@@ -153,10 +157,41 @@ func (cluster *cluster) startCommand(t *testing.T, arguments ...string) *process
 	return startOutstep(t, append(arguments, "--servers", strings.Join(cluster.GetServerAddresses(), ","))...)
 }
 
-// fetchPath sends each request to the next server, since any server answers for the cluster.
+// waitForStart returns once probePath has had status 200 since the server's latest start.
+func (cluster *cluster) waitForStart(t *testing.T, server *localcluster.Process, probePath string) {
+	t.Helper()
+	probe := startProbe{server.GetPID(), probePath}
+	if _, hasPassed := cluster.passedProbes.Load(probe); hasPassed {
+		return
+	}
+	waitUntil(t, server.Name+" passes "+probePath, func() bool {
+		response, err := http.Get("http://" + server.Address + probePath)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	cluster.passedProbes.Store(probe, true)
+}
+
+// waitForLeader returns the node id of the leader of shard 0.
+func (cluster *cluster) waitForLeader(t *testing.T) (leaderID int) {
+	t.Helper()
+	waitUntil(t, "shard 0 has a leader", func() bool {
+		_, body := cluster.fetchPath(t, "/v1/cluster")
+		leaderID = parseJSON[struct{ Shards []struct{ Leader int } }](t, body).Shards[0].Leader
+		return leaderID != 0
+	})
+	return leaderID
+}
+
+// fetchPath sends each request to the next server, since any server answers for the cluster. It repeats none, but
+// waits until a new process listens, and for a run's path until it has been ready.
 func (cluster *cluster) fetchPath(t *testing.T, path string) (status int, body string) {
 	t.Helper()
 	server := cluster.Servers[int(cluster.requestCount.Add(1))%len(cluster.Servers)]
+	if strings.HasPrefix(path, "/v1/runs") {
+		cluster.waitForStart(t, server, "/readyz")
+	} else {
+		cluster.waitForStart(t, server, "/healthz")
+	}
 	return fetchURL(t, http.DefaultTransport, "http://"+server.Address+path, nil)
 }
 

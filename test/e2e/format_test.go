@@ -75,13 +75,12 @@ func TestReleasedClusterKeepsItsIDAndItsSteps(t *testing.T) {
 	directory := extractArchive(t, "format-3.zip")
 	expected, err := os.ReadFile("testdata/format-3.jsonl")
 	require.NoError(t, err)
-	started, err := localcluster.Start(t.Context(), localcluster.Config{Directory: directory})
-	require.NoError(t, err)
-	defer started.Kill()
+	started := startCluster(t, localcluster.Config{Directory: directory})
 	servers := started.GetServerAddresses()
 
 	require.Equal(t, string(expected), runOutstep(t, "export", "released", "--servers", servers[0]))
-	for _, server := range servers {
+	for index, server := range servers {
+		started.waitForStart(t, started.Servers[index], "/readyz")
 		for clusterID, expectedText := range map[string]string{
 			"1005296224923696080": `"saved_steps":34`, "7": "belongs to cluster 1005296224923696080",
 		} {

@@ -85,8 +85,7 @@ func TestGuessSurvivesAFailover(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{WorkerCount: 1, SlotCount: 4})
 	run := cluster.submitRun(t, town.path, "--set", allowGuesses)
 	town.waitForCalls(t, 5)
-	_, body := cluster.fetchPath(t, "/v1/cluster")
-	leaderID := parseJSON[struct{ Shards []struct{ Leader int } }](t, body).Shards[0].Leader
+	leaderID := cluster.waitForLeader(t)
 	cluster.Servers[leaderID-1].Kill()
 	require.NoError(t, cluster.Servers[leaderID-1].Restart())
 	town.requireOneRepeatedGuess(run)

@@ -125,8 +125,7 @@ func TestClientCommandsOutliveServerOutages(t *testing.T) {
 	run := cluster.submitRun(t, model.writeScenario(t, 3, buildAgentLines(4)...))
 	model.waitForCalls(t, 8)
 
-	_, body := cluster.fetchPath(t, "/v1/cluster")
-	leaderID := parseJSON[struct{ Shards []struct{ Leader int } }](t, body).Shards[0].Leader
+	leaderID := cluster.waitForLeader(t)
 	cluster.Servers[leaderID-1].Kill()
 	run.runCommand("pause")
 	run.runCommand("resume")

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
@@ -87,12 +86,6 @@ func TestStepsOfAHigherMaxSkewStayValid(t *testing.T) {
 	}
 	for _, server := range cluster.Servers {
 		require.NoError(t, server.Restart())
-	}
-	for _, server := range cluster.Servers {
-		waitUntil(t, "the server listens", func() bool {
-			connection, err := net.Dial("tcp", server.Address)
-			return err == nil && connection.Close() == nil
-		})
 	}
 	heldStep.Store(9)
 	waitForSteps(9, 11)

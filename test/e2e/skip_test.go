@@ -188,7 +188,8 @@ func TestAnOutageOfAnyStatusPausesNoRunAndGetsFewCalls(t *testing.T) {
 			})
 			cluster := startCluster(t, localcluster.Config{WorkerCount: 2, SlotCount: 8})
 			run := cluster.submitRun(t, model.writeScenario(t, 4, buildAgentLines(100)...),
-				"--set", "model.retry_timeout=1ms", "--set", "model.max_skipped_steps=10")
+				"--set", "model.retry_timeout=1ms", "--set", "model.max_skipped_steps=10",
+				"--set", "max_skew=1") // Otherwise the outage could begin before some agent has step 2.
 			waitUntil(t, "the outage has begun", func() bool { return run.getStatus().MinStep == 2 })
 			for range 2 {
 				time.Sleep(4 * time.Second)
@@ -200,6 +201,7 @@ func TestAnOutageOfAnyStatusPausesNoRunAndGetsFewCalls(t *testing.T) {
 				require.Contains(t, run.runCommand("status", "--json"), `"backend"`)
 				cluster.Servers[0].Kill()
 				require.NoError(t, cluster.Servers[0].Restart())
+				model.waitForCalls(t, len(model.getCalls())+2) // One may have left before the failover.
 			}
 			hasEnded.Store(true)
 			require.NotContains(t, run.waitAndExport(), `"error"`)
