@@ -110,8 +110,10 @@ func (cluster *elasticCluster) startRun(serverID int) (finishRun func()) {
 	t.Cleanup(func() { isFinishing.Store(true) })
 	scenario := model.writeScenario(t, stepCount, buildAgentLines(agentCount)...)
 	cluster.startCommand(serverID, "submit", scenario, "--run-id", "town").requireExit(0)
-	cluster.startCommand(serverID, "worker")
+	// Nothing shows when wait has learned the other servers. So two later processes must first reach the same one.
 	wait := cluster.startCommand(serverID, "wait", "town")
+	cluster.startCommand(serverID, "status", "town").requireExit(0)
+	cluster.startCommand(serverID, "worker")
 	model.waitForCalls(t, 3*agentCount)
 	return func() {
 		isFinishing.Store(true)
