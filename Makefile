@@ -1,6 +1,7 @@
 # CONTRIBUTING.md describes these tasks.
 .PHONY: build test test-long test-python race lint lint-python generate check-generated alerts llama faults \
-	fault-binaries simulate planted-bugs worker-memory test-real-time test-virtual-time race-real-time race-virtual-time
+	fault-binaries simulate planted-bugs worker-memory test-real-time test-virtual-time race-real-time race-virtual-time \
+	race-simulation
 
 SEED_COUNT ?= 100000
 
@@ -41,15 +42,17 @@ test-virtual-time:
 
 # -short only lowers the number of seeds and cases.
 RACE_TEST = OUTSTEP_LONG_TESTS=1 go test -race -short -vet=off -timeout 1h
-race: race-real-time race-virtual-time
+race: race-real-time race-virtual-time race-simulation
 
 # The fault cases run separately built binaries, in which the detector would see nothing.
 race-real-time:
 	$(RACE_TEST) -skip TestSelectedFaults $(REAL_TIME_PACKAGES)
 
-# A simulation has one goroutine. Concurrent seeds of each kind reveal any state that simulations share.
 race-virtual-time:
 	$(RACE_TEST) $(call list_packages,$(VIRTUAL_TIME_PACKAGES),./test/simulation $(addprefix ./,$(SEQUENTIAL_PACKAGES)))
+
+# A simulation has one goroutine. Concurrent seeds of each kind reveal any state that simulations share.
+race-simulation:
 	$(RACE_TEST) ./test/simulation -run TestSeeds
 
 # No linter of golangci-lint can forbid the go statement.

@@ -20,6 +20,7 @@ func injectLastStepChanges(s *Simulation) {
 }
 
 func TestSeedsWithExtensionsAndPauseSteps(t *testing.T) {
+	t.Parallel()
 	seedCount := *lastStepSeedCount
 	var reachedEvents sync.Map
 	t.Run("seed", func(t *testing.T) {

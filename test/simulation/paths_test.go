@@ -25,6 +25,7 @@ func (counter *reloadCounter) Write(line []byte) (int, error) {
 
 // Coordinators, standbys and regions hold only prefixes of paths, while the oracle follows the whole ones.
 func TestSeedsWithTruncatedPaths(t *testing.T) {
+	t.Parallel()
 	var reloads reloadCounter
 	t.Cleanup(func() {
 		t.Logf("%d reloads", reloads.Load())

@@ -15,6 +15,7 @@ var relaySeedCount = flag.Uint64("relay-seed-count", 8, "the number of seeds of 
 
 // runRelaySeeds runs script on clusters of five servers with five replicas, and requires that a vote is relayed.
 func runRelaySeeds(t *testing.T, script func(*Simulation)) {
+	t.Parallel()
 	var voteCount, relayingSeedCount atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("%d relayed votes in %d seeds", voteCount.Load(), relayingSeedCount.Load())

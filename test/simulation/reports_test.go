@@ -16,6 +16,7 @@ var reportSeedCount = flag.Uint64("report-seed-count", 24, "the number of seeds 
 // Workers hold waiting tasks of several runs, and delay their reports and the records that they hold for them.
 // With a MinReadyStepsPerSlot of 1, that mode also begins and ends many times in a run.
 func TestSeedsWithCollectedReports(t *testing.T) {
+	t.Parallel()
 	var collectedCount atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("%d collected reports", collectedCount.Load())

@@ -12,6 +12,7 @@ import (
 var versionSeedCount = flag.Uint64("version-seed-count", 24, "the number of seeds whose responses have a version")
 
 func TestServiceVersionsUnderFaults(t *testing.T) {
+	t.Parallel()
 	var heldCount, changedCount atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("%d held results, %d records of a later version", heldCount.Load(), changedCount.Load())

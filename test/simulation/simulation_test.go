@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"outstep/test/fixtures/longtest"
 )
@@ -72,14 +71,19 @@ var commonEvents = []string{
 	"reload after a rollback", "refused run", "interrupted rewind", "reopening after a rollback", "standby takeover",
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, *firstSeed, *seedCount, faults, commonEvents) }
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, *firstSeed, *seedCount, faults, commonEvents)
+}
 
 func TestSeedsWithIdleSteps(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, firstIdleSeed+*firstSeed, *idleSeedCount, faults, slices.Concat(commonEvents,
 		[]string{string(idleStep), string(arrivalWake), string(publicWake), string(selectionWake)}))
 }
 
 func TestSeedsWithMembershipChanges(t *testing.T) {
+	t.Parallel()
 	events := []string{"new epoch", "recovery command", "deleted replica", "exit after decommissioning"}
 	for _, stage := range slices.Concat(changeStages, recoveryStages) {
 		events = append(events, "fault after "+string(stage))
@@ -88,6 +92,7 @@ func TestSeedsWithMembershipChanges(t *testing.T) {
 }
 
 func TestSeedsWithRegions(t *testing.T) {
+	t.Parallel()
 	events := []string{
 		missingRegionEvent, regionTimeoutEvent, earlyRevocationEvent, rebuildEvent, releaseEvent, idleSaveEvent,
 		haloEntryEvent, haloExitEvent, crossingEvent, string(arrivalWake), string(publicWake), string(selectionWake),
@@ -105,6 +110,7 @@ func TestSeedsWithRegions(t *testing.T) {
 }
 
 func TestSeedsWithRemoteEffects(t *testing.T) {
+	t.Parallel()
 	events := []string{
 		string(messageWake), string(arrivalWake), string(publicWake), string(selectionWake), deliveryEvent,
 		lateDeliveryEvent, backlogEvent, inboxReadEvent, fastMoveEvent, followedEvent, pendingTravelEvent,
@@ -115,14 +121,18 @@ func TestSeedsWithRemoteEffects(t *testing.T) {
 		slices.Concat(commonEvents, events))
 }
 
+// seedSemaphore limits the running seeds of all kinds. Kinds overlap, so that no core waits for the last seed of one.
+var seedSemaphore = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // runSeeds requires that 200 or more seeds reach all of faults and expectedEvents.
 func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEvents []string) {
 	var mutex sync.Mutex
 	counts, seedCounts := map[string]int{}, map[string]int{}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	var group sync.WaitGroup
 	for seed := first; seed < first+seedCount && (*keepGoing || !t.Failed()); seed++ {
-		group.Go(func() error {
+		seedSemaphore <- struct{}{}
+		group.Go(func() {
+			defer func() { <-seedSemaphore }()
 			result, err := Run(seed, getLog())
 			if err != nil {
 				t.Error(err)
@@ -133,10 +143,9 @@ func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEve
 				counts[name] += count
 				seedCounts[name] += min(count, 1)
 			}
-			return nil
 		})
 	}
-	require.NoError(t, group.Wait())
+	group.Wait()
 	t.Logf("%d seeds from %d: %v", seedCount, first, counts)
 	if seedCount >= 200 && !t.Failed() {
 		for _, name := range expectedEvents {
@@ -160,8 +169,11 @@ func reportRareEvent(t *testing.T, name string, seedCount int) {
 func TestSeedsWithAPrefixCache(t *testing.T) {
 	t.Parallel()
 	for offset := range (*seedCount + 5) / 10 {
-		_, err := Run(firstCachingSeed+*firstSeed+offset, getLog())
-		require.NoError(t, err)
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			t.Parallel()
+			_, err := Run(firstCachingSeed+*firstSeed+offset, getLog())
+			require.NoError(t, err)
+		})
 	}
 }
 

@@ -15,6 +15,7 @@ var skipSeedCount = flag.Uint64("skip-seed-count", 24, "the number of seeds with
 
 // The oracle also requires each replay to have the input of its step, whichever coordinator sends it.
 func TestSeedsWithSkippedSteps(t *testing.T) {
+	t.Parallel()
 	var mutex sync.Mutex
 	counts, seedCount := map[string]int{}, *skipSeedCount
 	if isQuick() {

@@ -100,6 +100,7 @@ func (w *rollbackWatcher) revertDisk(s *Simulation, target *server) bool {
 
 // Any snapshot returns among any faults. Only a seed that has reached the known bug's trigger may fail.
 func TestSeedsWithUnprotectedRollbacks(t *testing.T) {
+	t.Parallel()
 	for offset := range *seedCount {
 		t.Run(strconv.FormatUint(*firstSeed+offset, 10), func(t *testing.T) {
 			t.Parallel()

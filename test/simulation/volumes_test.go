@@ -29,6 +29,7 @@ func runVolumeSeed(index uint64) (Result, error) {
 }
 
 func TestSeedsWithMissingVolumes(t *testing.T) {
+	t.Parallel()
 	var injectedCount atomic.Int64
 	t.Run("seeds", func(t *testing.T) {
 		for index := *firstSeed; index < *firstSeed+*volumeSeedCount; index++ {
