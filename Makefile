@@ -24,6 +24,7 @@ SEQUENTIAL_PACKAGES = $(addprefix internal/schedule/,admission budget catalog di
 
 # No test of these packages waits for a real timeout, so .ci/run gives them only idle cores.
 VIRTUAL_TIME_PACKAGES = ./internal/schedule/... ./internal/world/... ./internal/cli/scenario ./internal/server/backup \
+	./internal/server/archive \
 	$(addprefix ./internal/analysis/,backend baseline lockstep planner workload) \
 	./internal/storage/consensus ./internal/storage/placement ./test/admission ./test/simulation
 # list_packages prints the packages of its first argument that are not in its second.

@@ -93,7 +93,15 @@ paths:
   /v1/runs/{run}/cancel:
     post: {summary: End a run and keep its records, parameters: [*run, *uid, *control_version, *request_id], responses: *empty}
   /v1/runs/{run}/delete:
-    post: {summary: Remove a run and its records, parameters: [*run, *uid, *control_version, *request_id], responses: *empty}
+    post:
+      summary: Remove a run and its records
+      parameters:
+        - *run
+        - *uid
+        - *control_version
+        - *request_id
+        - {name: purge, in: query, description: Also remove it from the archive., schema: {type: boolean, default: false}}
+      responses: *empty
   /v1/runs/{run}/rewind:
     post:
       summary: Return an inconsistent run to a step on which its shards agree
@@ -858,6 +866,7 @@ components:
       properties:
         weight: {type: [number, "null"], minimum: 0.001, maximum: 1000}
         budget: {type: object, additionalProperties: {type: [number, "null"]}, description: "null removes a budget, and the omitted ones stay"}
+        deleted_usage: {type: object, additionalProperties: {type: number}, description: Raises what its deleted runs have spent to at least this}
     Group:
       type: object
       properties:

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -21,6 +23,7 @@ import (
 	"outstep/internal/server/backup"
 	"outstep/internal/server/httpapi"
 	"outstep/internal/storage/objectstore"
+	"outstep/internal/world"
 )
 
 const (
@@ -76,7 +79,7 @@ func (flags *connectionFlags) useArchivedRun(
 	defer os.RemoveAll(temporary.dataDirectory)
 	return temporary.useConnection(ctx, func(ctx context.Context, opened connection) error {
 		if err := useArchivedBackup(ctx, run, func(_ *pb.BackupHeader, file *io.SectionReader) error {
-			_, err := opened.RestoreRun(ctx, id, func(body io.Writer) error {
+			_, err := opened.RestoreRun(ctx, id, rand.Uint64(), func(body io.Writer) error {
 				_, err := io.Copy(body, io.NewSectionReader(file, 0, file.Size()))
 				return err
 			})
@@ -146,14 +149,26 @@ func restoreArchivedRuns(
 		return cmp.Or(catalogErr, errors.New("the archive has no run that was not deleted"))
 	}
 	restoreRuns := func(ctx context.Context, opened connection) error {
-		failures := []error{catalogErr}
+		failures := []error{catalogErr, restoreGroups(ctx, command, opened, flag, func(name string) bool {
+			isInGroup := func(run *archive.Run) bool { return run.Entry.GetSpec().GetGroupName() == name }
+			return len(ids) == 0 || slices.ContainsFunc(runs, isInGroup)
+		})}
 		for _, run := range runs {
+			restoreID := rand.Uint64()
+			if len(ids) == 0 && !isCheck { // The command can then be repeated after an interruption.
+				restoreID = run.Entry.GetUid()
+				reference := api.RunReference{ID: run.Entry.GetName(), UID: world.RunUID(restoreID).String()}
+				if _, err := opened.GetRun(ctx, reference); err == nil {
+					command.PrintErrf("The cluster already has run %q.\n", reference.ID)
+					continue
+				}
+			}
 			err := useArchivedBackup(ctx, run, func(header *pb.BackupHeader, file *io.SectionReader) error {
 				if isCheck {
 					_, err := fmt.Fprintf(command.OutOrStdout(), "The archive is intact: %s.\n", describeBackup(header))
 					return err
 				}
-				return restoreRun(ctx, command, opened, run.Entry.GetName(), file)
+				return restoreRun(ctx, command, opened, run.Entry.GetName(), restoreID, file)
 			})
 			if failures = append(failures, err); ctx.Err() != nil || errors.Is(err, client.ErrUnavailable) {
 				break
@@ -165,6 +180,40 @@ func restoreArchivedRuns(
 		return restoreRuns(command.Context(), connection{})
 	}
 	return flags.useConnection(command.Context(), restoreRuns)
+}
+
+// restoreGroups keeps the settings of each group that already has a weight or a budget.
+// Without a client, it only reads.
+func restoreGroups(
+	ctx context.Context, command *cobra.Command, opened connection, flag archiveFlag, isSelected func(string) bool,
+) error {
+	groups, err := archive.ReadGroups(ctx, flag.bucket, isSelected)
+	if err != nil || len(groups) == 0 || opened.Client == nil {
+		return err
+	}
+	existing, err := opened.ListGroups(ctx)
+	if err != nil {
+		return err
+	}
+	for _, group := range groups {
+		change := api.GroupChange{Budget: map[string]*float64{}, DeletedUsage: group.GetDeletedUsage()}
+		maps.DeleteFunc(change.DeletedUsage, func(_ string, amount float64) bool { return amount <= 0 })
+		if !slices.ContainsFunc(existing.Groups, func(other api.Group) bool {
+			return other.Name == group.GetName() && (other.Weight != 1 || len(other.Budget) > 0)
+		}) {
+			change.Weight = new(cmp.Or(group.GetWeight(), 1))
+			for name, amount := range group.GetBudget() {
+				change.Budget[name] = &amount
+			}
+		}
+		if err := opened.SetGroup(ctx, group.GetName(), change); client.HasCode(err, api.CodeForbidden) {
+			command.PrintErrln("No group's weight or budget is restored, since that needs the cluster's token.")
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("group %q: %w", group.GetName(), err)
+		}
+	}
+	return nil
 }
 
 func printArchivedRuns(command *cobra.Command, flag archiveFlag, selection *runSelection, asJSON bool) error {
@@ -189,17 +238,25 @@ func printArchivedRuns(command *cobra.Command, flag archiveFlag, selection *runS
 // archiveNoticeDelay is how long a local cluster waits for the archive before it says why.
 const archiveNoticeDelay = 2 * time.Second
 
-// waitUntilArchived keeps the servers until the archive has the steps of stopped, or if that is nil of all runs, and
-// updates stopped.ArchivedStep. No worker may be running.
+// waitUntilArchived is waitForArchive if the servers have one. No worker may be running.
 func (local *localClusterFlags) waitUntilArchived(
 	ctx context.Context, cluster *client.Client, stopped *api.RunStatus, stderr io.Writer,
 ) error {
 	if local.archive.bucket == nil {
 		return nil
 	}
+	if err := waitForArchive(ctx, cluster, stopped, stderr); err != nil {
+		return fmt.Errorf("%w\nthe archive may lack saved steps; the same command copies them", err)
+	}
+	return nil
+}
+
+// waitForArchive returns once the archive has the steps of stopped, or if that is nil every earlier change. It updates
+// stopped.ArchivedStep.
+func waitForArchive(ctx context.Context, cluster *client.Client, stopped *api.RunStatus, stderr io.Writer) error {
 	startTime := time.Now()
 	noticeTime := startTime.Add(archiveNoticeDelay)
-	err := pollUntilDone(ctx, func() (isDone bool, err error) {
+	return pollUntilDone(ctx, func() (isDone bool, err error) {
 		elapsed := time.Since(startTime)
 		health, err := cluster.GetClusterHealth(ctx)
 		if err != nil {
@@ -222,8 +279,4 @@ func (local *localClusterFlags) waitUntilArchived(
 		}
 		return isDone, nil
 	})
-	if err != nil {
-		return fmt.Errorf("%w\nthe archive may lack saved steps; the same command copies them", err)
-	}
-	return nil
 }

@@ -52,6 +52,8 @@ type connectionFlags struct {
 	shardCount       int
 	// archive, if set, replaces the cluster. See registerArchive.
 	archive archiveFlag
+	// serverArchive is that of the temporary servers. Only delete sets it.
+	serverArchive archiveFlag
 
 	// serversClient is the client for --servers. It lasts as long as the command, and so do the addresses it learns.
 	serversClient *client.Client
@@ -139,7 +141,7 @@ func (flags *connectionFlags) attachDirectory(
 		Directory: cmp.Or(flags.dataDirectory, defaultDataDirectory),
 		Listen:    flags.listen, ShardCount: flags.shardCount,
 		SecurityFlags: flags.security.formatArguments(), GenerateToken: generateToken,
-		ServerFlags: flags.origins.formatArguments(),
+		ServerFlags: append(flags.origins.formatArguments(), flags.serverArchive.formatArguments()...),
 	})
 	if errors.Is(err, localcluster.ErrNoCluster) {
 		err = newInputError("%w; pass --data-dir or --servers", err)

@@ -7,22 +7,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/cli/client"
 	"outstep/internal/contexts"
 	"outstep/internal/rpc/api"
-	"outstep/internal/world"
 )
 
 const statusPollInterval = 200 * time.Millisecond
 
 func init() {
 	registerCommand(newResumeCommand)
-	registerCommand(func() *cobra.Command {
-		return newControlCommand("cancel", "End a run permanently and keep its saved steps", formatCancelQuestion)
-	})
-	registerCommand(func() *cobra.Command {
-		return newControlCommand("delete", "Remove a run and all its saved steps", formatDeleteQuestion)
-	})
+	registerCommand(newCancelCommand)
 }
 
 func newResumeCommand() *cobra.Command {
@@ -38,50 +31,33 @@ func newResumeCommand() *cobra.Command {
 	return command
 }
 
-// newControlCommand returns the command for an irreversible action.
-func newControlCommand(action, description string, formatQuestion func(*api.RunStatus) string) *cobra.Command {
-	command := &cobra.Command{Use: action + " " + selectionUsage, Short: description, GroupID: groupControl}
-	confirm := addConfirmation(command)
-	confirmRuns := func(ctx context.Context, runs []*api.RunStatus) error {
+func newCancelCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "cancel " + selectionUsage, Short: "End a run permanently and keep its saved steps", GroupID: groupControl,
+	}
+	bindRuns(command, newRunConfirmation(command, addConfirmation(command), formatCancelQuestion),
+		func(ctx context.Context, run openRun) error { return run.ControlRun(ctx, run.RunReference, "cancel") })
+	return command
+}
+
+// newRunConfirmation returns the function that precedes an irreversible command.
+func newRunConfirmation(
+	command *cobra.Command, confirm func(context.Context, string) error, formatQuestion func(*api.RunStatus) string,
+) func(context.Context, []*api.RunStatus) error {
+	return func(ctx context.Context, runs []*api.RunStatus) error {
 		if len(runs) == 1 {
 			return confirm(ctx, formatQuestion(runs[0]))
 		}
 		if err := printTable(command.ErrOrStderr(), buildRunRows(runs, false)); err != nil {
 			return err
 		}
-		return confirm(ctx, fmt.Sprintf("Permanently %s these %d runs?", action, len(runs)))
+		return confirm(ctx, fmt.Sprintf("Permanently %s these %d runs?", command.Name(), len(runs)))
 	}
-	flags := bindRuns(command, confirmRuns, func(ctx context.Context, run openRun) error {
-		return run.ControlRun(ctx, run.RunReference, action)
-	})
-	controlRuns := command.RunE
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		err := controlRuns(command, arguments)
-		if action != "delete" || len(arguments) != 1 || !client.HasCode(err, api.CodeNotFound) {
-			return err
-		}
-		reference := api.RunReference{ID: arguments[0]}
-		if _, isKeptID := world.ParseKeptID(reference.ID); !isKeptID {
-			return err
-		}
-		if err := confirm(command.Context(), "Permanently delete the records that a rollback has left?"); err != nil {
-			return err
-		}
-		return flags.useConnection(command.Context(), func(ctx context.Context, opened connection) error {
-			return opened.ControlRun(ctx, reference, action)
-		})
-	}
-	return command
 }
 
 func formatCancelQuestion(status *api.RunStatus) string {
 	return fmt.Sprintf("Run %q is %s and %s saved. Unlike a paused run, a canceled one can never resume.\nCancel it?",
 		status.ID, status.State, formatCompletion(status))
-}
-
-func formatDeleteQuestion(status *api.RunStatus) string {
-	return fmt.Sprintf("%s\nPermanently delete run %q and its %s saved steps?",
-		formatForkAdvice(status), status.ID, formatCount(status.SavedSteps))
 }
 
 func formatForkAdvice(status *api.RunStatus) string {

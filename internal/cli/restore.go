@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 
 	"github.com/dustin/go-humanize"
@@ -80,16 +81,16 @@ The run keeps its id, which must be unused. An unfinished run is restored as pau
 		}
 		return flags.useConnection(command.Context(), func(ctx context.Context, opened connection) error {
 			content := io.NewSectionReader(file, 0, info.Size())
-			return restoreRun(ctx, command, opened, header.GetRun().GetName(), content)
+			return restoreRun(ctx, command, opened, header.GetRun().GetName(), rand.Uint64(), content)
 		})
 	}
 	return command
 }
 
 func restoreRun(
-	ctx context.Context, command *cobra.Command, opened connection, id string, file *io.SectionReader,
+	ctx context.Context, command *cobra.Command, opened connection, id string, restoreID uint64, file *io.SectionReader,
 ) error {
-	restored, err := opened.RestoreRun(ctx, id, func(body io.Writer) error {
+	restored, err := opened.RestoreRun(ctx, id, restoreID, func(body io.Writer) error {
 		_, err := io.Copy(newTransferMeter(body, func(size string) {
 			command.PrintErrf("Sent %s of %s.\n", size, humanize.IBytes(uint64(file.Size())))
 		}), io.NewSectionReader(file, 0, file.Size()))

@@ -37,6 +37,8 @@ type ArchiveManifest struct {
 	Progress *Progress `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	// No archived record is above this step.
 	LastStep int32 `protobuf:"varint,17,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	// No record of this increment or an ancestor begins above this step.
+	HighestStep int32 `protobuf:"varint,140,opt,name=highest_step,json=highestStep,proto3" json:"highest_step,omitempty"`
 	// The values of the Outstep-History header for progress.min_step and last_step.
 	MinHistoryId  string `protobuf:"bytes,6,opt,name=min_history_id,json=minHistoryId,proto3" json:"min_history_id,omitempty"`
 	LastHistoryId string `protobuf:"bytes,7,opt,name=last_history_id,json=lastHistoryId,proto3" json:"last_history_id,omitempty"`
@@ -126,6 +128,13 @@ func (x *ArchiveManifest) GetProgress() *Progress {
 func (x *ArchiveManifest) GetLastStep() int32 {
 	if x != nil {
 		return x.LastStep
+	}
+	return 0
+}
+
+func (x *ArchiveManifest) GetHighestStep() int32 {
+	if x != nil {
+		return x.HighestStep
 	}
 	return 0
 }
@@ -281,7 +290,7 @@ type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why the archive is unusable or behind, or empty.
 	Problem string `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
-	// The time since the archive was last known to lack nothing, and at most that since the leader was elected.
+	// The time since the archive was last known to lack nothing, and at most that since the server started.
 	Age *durationpb.Duration `protobuf:"bytes,2,opt,name=age,proto3" json:"age,omitempty"`
 	// By UID.
 	Runs          map[uint64]*ArchivedStep `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -345,10 +354,7 @@ type ArchivedStep struct {
 	Step             int32                  `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
 	RewindGeneration uint64                 `protobuf:"fixed64,2,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
 	// The leader has yet to read the run's newest manifest.
-	IsLoading bool `protobuf:"varint,3,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
-	// Those of the archived catalog entry, unless its increment has ended early.
-	State         RunState `protobuf:"varint,4,opt,name=state,proto3,enum=outstep.v1.RunState" json:"state,omitempty"`
-	Steps         int32    `protobuf:"varint,5,opt,name=steps,proto3" json:"steps,omitempty"`
+	IsLoading     bool `protobuf:"varint,3,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,26 +410,12 @@ func (x *ArchivedStep) GetIsLoading() bool {
 	return false
 }
 
-func (x *ArchivedStep) GetState() RunState {
-	if x != nil {
-		return x.State
-	}
-	return RunState_RUN_STATE_STAGING
-}
-
-func (x *ArchivedStep) GetSteps() int32 {
-	if x != nil {
-		return x.Steps
-	}
-	return 0
-}
-
 var File_outstep_v1_archive_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/archive.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x83\x05\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xa7\x05\n" +
 	"\x0fArchiveManifest\x12\x1d\n" +
 	"\n" +
 	"parent_key\x18\x01 \x01(\tR\tparentKey\x12#\n" +
@@ -431,7 +423,8 @@ const file_outstep_v1_archive_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x19\n" +
 	"\bspec_key\x18\x04 \x01(\tR\aspecKey\x120\n" +
 	"\bprogress\x18\x05 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\x12\x1b\n" +
-	"\tlast_step\x18\x11 \x01(\x05R\blastStep\x12$\n" +
+	"\tlast_step\x18\x11 \x01(\x05R\blastStep\x12\"\n" +
+	"\fhighest_step\x18\x8c\x01 \x01(\x05R\vhighestStep\x12$\n" +
 	"\x0emin_history_id\x18\x06 \x01(\tR\fminHistoryId\x12&\n" +
 	"\x0flast_history_id\x18\a \x01(\tR\rlastHistoryId\x12#\n" +
 	"\rcovered_steps\x18\b \x01(\x03R\fcoveredSteps\x12$\n" +
@@ -458,14 +451,12 @@ const file_outstep_v1_archive_proto_rawDesc = "" +
 	"\x04runs\x18\x03 \x03(\v2#.outstep.v1.ArchiveStatus.RunsEntryR\x04runs\x1aQ\n" +
 	"\tRunsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.outstep.v1.ArchivedStepR\x05value:\x028\x01\"\xb0\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.outstep.v1.ArchivedStepR\x05value:\x028\x01\"z\n" +
 	"\fArchivedStep\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12+\n" +
 	"\x11rewind_generation\x18\x02 \x01(\x06R\x10rewindGeneration\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18\x03 \x01(\bR\tisLoading\x12*\n" +
-	"\x05state\x18\x04 \x01(\x0e2\x14.outstep.v1.RunStateR\x05state\x12\x14\n" +
-	"\x05steps\x18\x05 \x01(\x05R\x05stepsB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"is_loading\x18\x03 \x01(\bR\tisLoadingJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06B\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_archive_proto_rawDescOnce sync.Once
@@ -489,7 +480,6 @@ var file_outstep_v1_archive_proto_goTypes = []any{
 	(*Run)(nil),                 // 5: outstep.v1.Run
 	(*Progress)(nil),            // 6: outstep.v1.Progress
 	(*durationpb.Duration)(nil), // 7: google.protobuf.Duration
-	(RunState)(0),               // 8: outstep.v1.RunState
 }
 var file_outstep_v1_archive_proto_depIdxs = []int32{
 	5, // 0: outstep.v1.ArchiveManifest.run:type_name -> outstep.v1.Run
@@ -497,13 +487,12 @@ var file_outstep_v1_archive_proto_depIdxs = []int32{
 	1, // 2: outstep.v1.ArchiveManifest.records:type_name -> outstep.v1.ArchivedRecords
 	7, // 3: outstep.v1.ArchiveStatus.age:type_name -> google.protobuf.Duration
 	4, // 4: outstep.v1.ArchiveStatus.runs:type_name -> outstep.v1.ArchiveStatus.RunsEntry
-	8, // 5: outstep.v1.ArchivedStep.state:type_name -> outstep.v1.RunState
-	3, // 6: outstep.v1.ArchiveStatus.RunsEntry.value:type_name -> outstep.v1.ArchivedStep
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 5: outstep.v1.ArchiveStatus.RunsEntry.value:type_name -> outstep.v1.ArchivedStep
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_archive_proto_init() }

@@ -591,6 +591,10 @@ type ControlRunRequest struct {
 	Condition *ControlCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
 	// For RUN_ACTION_RESUME.
 	AllowModelChange bool `protobuf:"varint,60,opt,name=allow_model_change,json=allowModelChange,proto3" json:"allow_model_change,omitempty"`
+	// For RUN_ACTION_DELETE, if the records must stay until the archive is done with them. It lacks previous_state.
+	PendingDeletion *PendingDeletion `protobuf:"bytes,140,opt,name=pending_deletion,json=pendingDeletion,proto3" json:"pending_deletion,omitempty"`
+	// For RUN_ACTION_DELETE. It drops a run that has a pending deletion, and changes no visible one.
+	FinishesDeletion bool `protobuf:"varint,141,opt,name=finishes_deletion,json=finishesDeletion,proto3" json:"finishes_deletion,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -656,6 +660,20 @@ func (x *ControlRunRequest) GetCondition() *ControlCondition {
 func (x *ControlRunRequest) GetAllowModelChange() bool {
 	if x != nil {
 		return x.AllowModelChange
+	}
+	return false
+}
+
+func (x *ControlRunRequest) GetPendingDeletion() *PendingDeletion {
+	if x != nil {
+		return x.PendingDeletion
+	}
+	return nil
+}
+
+func (x *ControlRunRequest) GetFinishesDeletion() bool {
+	if x != nil {
+		return x.FinishesDeletion
 	}
 	return false
 }
@@ -1799,14 +1817,16 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe4\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xdb\x02\n" +
 	"\x11ControlRunRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12-\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x15.outstep.v1.RunActionR\x06action\x12\x1d\n" +
 	"\n" +
 	"pause_step\x18\x03 \x01(\x05R\tpauseStep\x12:\n" +
 	"\tcondition\x18\x04 \x01(\v2\x1c.outstep.v1.ControlConditionR\tcondition\x12,\n" +
-	"\x12allow_model_change\x18< \x01(\bR\x10allowModelChange\".\n" +
+	"\x12allow_model_change\x18< \x01(\bR\x10allowModelChange\x12G\n" +
+	"\x10pending_deletion\x18\x8c\x01 \x01(\v2\x1b.outstep.v1.PendingDeletionR\x0fpendingDeletion\x12,\n" +
+	"\x11finishes_deletion\x18\x8d\x01 \x01(\bR\x10finishesDeletion\".\n" +
 	"\x18GetControlVersionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"*\n" +
 	"\x0eControlVersion\x12\x18\n" +
@@ -1955,7 +1975,8 @@ var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(*ControlCondition)(nil),         // 27: outstep.v1.ControlCondition
 	(*ExternalInput)(nil),            // 28: outstep.v1.ExternalInput
 	(*Run)(nil),                      // 29: outstep.v1.Run
-	(*durationpb.Duration)(nil),      // 30: google.protobuf.Duration
+	(*PendingDeletion)(nil),          // 30: outstep.v1.PendingDeletion
+	(*durationpb.Duration)(nil),      // 31: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
 	25, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
@@ -1968,21 +1989,22 @@ var file_outstep_v1_coordinator_proto_depIdxs = []int32{
 	23, // 7: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
 	0,  // 8: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
 	27, // 9: outstep.v1.ControlRunRequest.condition:type_name -> outstep.v1.ControlCondition
-	27, // 10: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
-	14, // 11: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
-	30, // 12: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
-	15, // 13: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
-	13, // 14: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
-	30, // 15: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
-	30, // 16: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	30, // 17: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
-	15, // 18: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	24, // 19: outstep.v1.LiveMap.rooms:type_name -> outstep.v1.LiveMap.RoomsEntry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	30, // 10: outstep.v1.ControlRunRequest.pending_deletion:type_name -> outstep.v1.PendingDeletion
+	27, // 11: outstep.v1.RewindRequest.condition:type_name -> outstep.v1.ControlCondition
+	14, // 12: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
+	31, // 13: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	15, // 14: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
+	13, // 15: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
+	31, // 16: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
+	31, // 17: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	31, // 18: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
+	15, // 19: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
+	24, // 20: outstep.v1.LiveMap.rooms:type_name -> outstep.v1.LiveMap.RoomsEntry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_coordinator_proto_init() }

@@ -107,7 +107,9 @@ type SetGroupRequest struct {
 	// 0 keeps the weight.
 	Weight float64 `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	// An amount of 0 removes that budget. The others stay.
-	Budget        map[string]float64 `protobuf:"bytes,3,rep,name=budget,proto3" json:"budget,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Budget map[string]float64 `protobuf:"bytes,3,rep,name=budget,proto3" json:"budget,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Raises each amount of Group.deleted_usage to at least this.
+	DeletedUsage  map[string]float64 `protobuf:"bytes,140,rep,name=deleted_usage,json=deletedUsage,proto3" json:"deleted_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *SetGroupRequest) GetWeight() float64 {
 func (x *SetGroupRequest) GetBudget() map[string]float64 {
 	if x != nil {
 		return x.Budget
+	}
+	return nil
+}
+
+func (x *SetGroupRequest) GetDeletedUsage() map[string]float64 {
+	if x != nil {
+		return x.DeletedUsage
 	}
 	return nil
 }
@@ -301,12 +310,16 @@ const file_outstep_v1_group_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a?\n" +
 	"\x11DeletedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb9\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xcf\x02\n" +
 	"\x0fSetGroupRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12?\n" +
-	"\x06budget\x18\x03 \x03(\v2'.outstep.v1.SetGroupRequest.BudgetEntryR\x06budget\x1a9\n" +
+	"\x06budget\x18\x03 \x03(\v2'.outstep.v1.SetGroupRequest.BudgetEntryR\x06budget\x12S\n" +
+	"\rdeleted_usage\x18\x8c\x01 \x03(\v2-.outstep.v1.SetGroupRequest.DeletedUsageEntryR\fdeletedUsage\x1a9\n" +
 	"\vBudgetEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a?\n" +
+	"\x11DeletedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd3\x02\n" +
 	"\vGroupStatus\x12\x12\n" +
@@ -337,7 +350,7 @@ func file_outstep_v1_group_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_group_proto_rawDescData
 }
 
-var file_outstep_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_outstep_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_outstep_v1_group_proto_goTypes = []any{
 	(*Group)(nil),           // 0: outstep.v1.Group
 	(*SetGroupRequest)(nil), // 1: outstep.v1.SetGroupRequest
@@ -346,21 +359,23 @@ var file_outstep_v1_group_proto_goTypes = []any{
 	nil,                     // 4: outstep.v1.Group.BudgetEntry
 	nil,                     // 5: outstep.v1.Group.DeletedUsageEntry
 	nil,                     // 6: outstep.v1.SetGroupRequest.BudgetEntry
-	nil,                     // 7: outstep.v1.GroupStatus.BudgetEntry
-	nil,                     // 8: outstep.v1.GroupStatus.UsageEntry
+	nil,                     // 7: outstep.v1.SetGroupRequest.DeletedUsageEntry
+	nil,                     // 8: outstep.v1.GroupStatus.BudgetEntry
+	nil,                     // 9: outstep.v1.GroupStatus.UsageEntry
 }
 var file_outstep_v1_group_proto_depIdxs = []int32{
 	4, // 0: outstep.v1.Group.budget:type_name -> outstep.v1.Group.BudgetEntry
 	5, // 1: outstep.v1.Group.deleted_usage:type_name -> outstep.v1.Group.DeletedUsageEntry
 	6, // 2: outstep.v1.SetGroupRequest.budget:type_name -> outstep.v1.SetGroupRequest.BudgetEntry
-	7, // 3: outstep.v1.GroupStatus.budget:type_name -> outstep.v1.GroupStatus.BudgetEntry
-	8, // 4: outstep.v1.GroupStatus.usage:type_name -> outstep.v1.GroupStatus.UsageEntry
-	2, // 5: outstep.v1.GroupList.groups:type_name -> outstep.v1.GroupStatus
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 3: outstep.v1.SetGroupRequest.deleted_usage:type_name -> outstep.v1.SetGroupRequest.DeletedUsageEntry
+	8, // 4: outstep.v1.GroupStatus.budget:type_name -> outstep.v1.GroupStatus.BudgetEntry
+	9, // 5: outstep.v1.GroupStatus.usage:type_name -> outstep.v1.GroupStatus.UsageEntry
+	2, // 6: outstep.v1.GroupList.groups:type_name -> outstep.v1.GroupStatus
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_group_proto_init() }
@@ -374,7 +389,7 @@ func file_outstep_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_group_proto_rawDesc), len(file_outstep_v1_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

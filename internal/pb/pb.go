@@ -156,3 +156,13 @@ func SumProgress(shards []*Progress) *Progress {
 	}
 	return total
 }
+
+// RemoveWorkerAccounts removes the part of each ledger that only a coordinator needs.
+func RemoveWorkerAccounts(runs ...*Run) {
+	for _, run := range runs {
+		if ledger := run.GetLedger(); ledger != nil {
+			ledger.WorkerIds, ledger.WorkerSessionNumbers, ledger.WorkerCalls = nil, nil, nil
+			ledger.WorkerListId, ledger.AccountSums = 0, nil
+		}
+	}
+}

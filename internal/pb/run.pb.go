@@ -317,9 +317,11 @@ type Run struct {
 	// A rewind has discarded steps up to this one, so they accept no input.
 	ClosedInputStep int32 `protobuf:"varint,70,opt,name=closed_input_step,json=closedInputStep,proto3" json:"closed_input_step,omitempty"`
 	// Set when the run ends: what it counts against the budgets of its group, except calls and reruns.
-	FinalUsage    map[string]float64 `protobuf:"bytes,90,rep,name=final_usage,json=finalUsage,proto3" json:"final_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FinalUsage map[string]float64 `protobuf:"bytes,90,rep,name=final_usage,json=finalUsage,proto3" json:"final_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Only in a deleting entry, whose records stay as long as it is set.
+	PendingDeletion *PendingDeletion `protobuf:"bytes,140,opt,name=pending_deletion,json=pendingDeletion,proto3" json:"pending_deletion,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -499,6 +501,75 @@ func (x *Run) GetFinalUsage() map[string]float64 {
 	return nil
 }
 
+func (x *Run) GetPendingDeletion() *PendingDeletion {
+	if x != nil {
+		return x.PendingDeletion
+	}
+	return nil
+}
+
+// PendingDeletion waits until the archive has all of the run, or with purges none of it.
+type PendingDeletion struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Purges bool                   `protobuf:"varint,1,opt,name=purges,proto3" json:"purges,omitempty"`
+	// In Unix milliseconds.
+	RequestTime   int64    `protobuf:"varint,2,opt,name=request_time,json=requestTime,proto3" json:"request_time,omitempty"`
+	PreviousState RunState `protobuf:"varint,3,opt,name=previous_state,json=previousState,proto3,enum=outstep.v1.RunState" json:"previous_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingDeletion) Reset() {
+	*x = PendingDeletion{}
+	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingDeletion) ProtoMessage() {}
+
+func (x *PendingDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingDeletion.ProtoReflect.Descriptor instead.
+func (*PendingDeletion) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PendingDeletion) GetPurges() bool {
+	if x != nil {
+		return x.Purges
+	}
+	return false
+}
+
+func (x *PendingDeletion) GetRequestTime() int64 {
+	if x != nil {
+		return x.RequestTime
+	}
+	return 0
+}
+
+func (x *PendingDeletion) GetPreviousState() RunState {
+	if x != nil {
+		return x.PreviousState
+	}
+	return RunState_RUN_STATE_STAGING
+}
+
 // ControlCondition keeps a delayed or repeated control request from overriding a later one.
 type ControlCondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -514,7 +585,7 @@ type ControlCondition struct {
 
 func (x *ControlCondition) Reset() {
 	*x = ControlCondition{}
-	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	mi := &file_outstep_v1_run_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +597,7 @@ func (x *ControlCondition) String() string {
 func (*ControlCondition) ProtoMessage() {}
 
 func (x *ControlCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	mi := &file_outstep_v1_run_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +610,7 @@ func (x *ControlCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCondition.ProtoReflect.Descriptor instead.
 func (*ControlCondition) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ControlCondition) GetVersion() uint64 {
@@ -576,7 +647,7 @@ type Reruns struct {
 
 func (x *Reruns) Reset() {
 	*x = Reruns{}
-	mi := &file_outstep_v1_run_proto_msgTypes[2]
+	mi := &file_outstep_v1_run_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +659,7 @@ func (x *Reruns) String() string {
 func (*Reruns) ProtoMessage() {}
 
 func (x *Reruns) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[2]
+	mi := &file_outstep_v1_run_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +672,7 @@ func (x *Reruns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reruns.ProtoReflect.Descriptor instead.
 func (*Reruns) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reruns) GetUsage() map[string]float64 {
@@ -637,7 +708,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_outstep_v1_run_proto_msgTypes[3]
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +720,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[3]
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +733,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reservation) GetAllowances() map[string]float64 {
@@ -741,7 +812,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +824,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +837,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ledger) GetVersion() uint64 {
@@ -901,7 +972,7 @@ type WorkerList struct {
 
 func (x *WorkerList) Reset() {
 	*x = WorkerList{}
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +984,7 @@ func (x *WorkerList) String() string {
 func (*WorkerList) ProtoMessage() {}
 
 func (x *WorkerList) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +997,7 @@ func (x *WorkerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerList.ProtoReflect.Descriptor instead.
 func (*WorkerList) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkerList) GetId() uint64 {
@@ -962,7 +1033,7 @@ type KeyVariant struct {
 
 func (x *KeyVariant) Reset() {
 	*x = KeyVariant{}
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1045,7 @@ func (x *KeyVariant) String() string {
 func (*KeyVariant) ProtoMessage() {}
 
 func (x *KeyVariant) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1058,7 @@ func (x *KeyVariant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVariant.ProtoReflect.Descriptor instead.
 func (*KeyVariant) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyVariant) GetAgent() int32 {
@@ -1032,7 +1103,7 @@ type EndpointLimits struct {
 
 func (x *EndpointLimits) Reset() {
 	*x = EndpointLimits{}
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1115,7 @@ func (x *EndpointLimits) String() string {
 func (*EndpointLimits) ProtoMessage() {}
 
 func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1128,7 @@ func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointLimits.ProtoReflect.Descriptor instead.
 func (*EndpointLimits) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EndpointLimits) GetWindow() float32 {
@@ -1132,7 +1203,7 @@ type CostSample struct {
 
 func (x *CostSample) Reset() {
 	*x = CostSample{}
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1215,7 @@ func (x *CostSample) String() string {
 func (*CostSample) ProtoMessage() {}
 
 func (x *CostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1228,7 @@ func (x *CostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostSample.ProtoReflect.Descriptor instead.
 func (*CostSample) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CostSample) GetTotal() float64 {
@@ -1224,7 +1295,7 @@ type ReportedCosts struct {
 
 func (x *ReportedCosts) Reset() {
 	*x = ReportedCosts{}
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1307,7 @@ func (x *ReportedCosts) String() string {
 func (*ReportedCosts) ProtoMessage() {}
 
 func (x *ReportedCosts) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[9]
+	mi := &file_outstep_v1_run_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1320,7 @@ func (x *ReportedCosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedCosts.ProtoReflect.Descriptor instead.
 func (*ReportedCosts) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportedCosts) GetTotal() float64 {
@@ -1297,7 +1368,7 @@ type ModelChange struct {
 
 func (x *ModelChange) Reset() {
 	*x = ModelChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1380,7 @@ func (x *ModelChange) String() string {
 func (*ModelChange) ProtoMessage() {}
 
 func (x *ModelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[10]
+	mi := &file_outstep_v1_run_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1393,7 @@ func (x *ModelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelChange.ProtoReflect.Descriptor instead.
 func (*ModelChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ModelChange) GetMinStep() int32 {
@@ -1435,7 +1506,7 @@ type RunSpec struct {
 
 func (x *RunSpec) Reset() {
 	*x = RunSpec{}
-	mi := &file_outstep_v1_run_proto_msgTypes[11]
+	mi := &file_outstep_v1_run_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1518,7 @@ func (x *RunSpec) String() string {
 func (*RunSpec) ProtoMessage() {}
 
 func (x *RunSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[11]
+	mi := &file_outstep_v1_run_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1531,7 @@ func (x *RunSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSpec.ProtoReflect.Descriptor instead.
 func (*RunSpec) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RunSpec) GetSeed() uint64 {
@@ -1678,7 +1749,7 @@ type ForkOrigin struct {
 
 func (x *ForkOrigin) Reset() {
 	*x = ForkOrigin{}
-	mi := &file_outstep_v1_run_proto_msgTypes[12]
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1761,7 @@ func (x *ForkOrigin) String() string {
 func (*ForkOrigin) ProtoMessage() {}
 
 func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[12]
+	mi := &file_outstep_v1_run_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1774,7 @@ func (x *ForkOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkOrigin.ProtoReflect.Descriptor instead.
 func (*ForkOrigin) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForkOrigin) GetRun() string {
@@ -1765,7 +1836,7 @@ type WakeTest struct {
 
 func (x *WakeTest) Reset() {
 	*x = WakeTest{}
-	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	mi := &file_outstep_v1_run_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1848,7 @@ func (x *WakeTest) String() string {
 func (*WakeTest) ProtoMessage() {}
 
 func (x *WakeTest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[13]
+	mi := &file_outstep_v1_run_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1861,7 @@ func (x *WakeTest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeTest.ProtoReflect.Descriptor instead.
 func (*WakeTest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WakeTest) GetRun() string {
@@ -1832,7 +1903,7 @@ type ParamChange struct {
 
 func (x *ParamChange) Reset() {
 	*x = ParamChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[14]
+	mi := &file_outstep_v1_run_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1915,7 @@ func (x *ParamChange) String() string {
 func (*ParamChange) ProtoMessage() {}
 
 func (x *ParamChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[14]
+	mi := &file_outstep_v1_run_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1928,7 @@ func (x *ParamChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParamChange.ProtoReflect.Descriptor instead.
 func (*ParamChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ParamChange) GetStep() int32 {
@@ -1908,7 +1979,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[15]
+	mi := &file_outstep_v1_run_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1991,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[15]
+	mi := &file_outstep_v1_run_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2004,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{15}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -2067,7 +2138,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x17outstep/v1/replay.proto\"\xec\a\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\x1a\x1boutstep/v1/provenance.proto\x1a\x17outstep/v1/replay.proto\"\xb5\b\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -2097,13 +2168,18 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x13control_request_ids\x18- \x03(\x06R\x11controlRequestIds\x12*\n" +
 	"\x11closed_input_step\x18F \x01(\x05R\x0fclosedInputStep\x12@\n" +
 	"\vfinal_usage\x18Z \x03(\v2\x1f.outstep.v1.Run.FinalUsageEntryR\n" +
-	"finalUsage\x1a?\n" +
+	"finalUsage\x12G\n" +
+	"\x10pending_deletion\x18\x8c\x01 \x01(\v2\x1b.outstep.v1.PendingDeletionR\x0fpendingDeletion\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a=\n" +
 	"\x0fFinalUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"r\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x89\x01\n" +
+	"\x0fPendingDeletion\x12\x16\n" +
+	"\x06purges\x18\x01 \x01(\bR\x06purges\x12!\n" +
+	"\frequest_time\x18\x02 \x01(\x03R\vrequestTime\x12;\n" +
+	"\x0eprevious_state\x18\x03 \x01(\x0e2\x14.outstep.v1.RunStateR\rpreviousState\"r\n" +
 	"\x10ControlCondition\x12\x1d\n" +
 	"\aversion\x18\x01 \x01(\x06H\x00R\aversion\x88\x01\x01\x12\x1d\n" +
 	"\n" +
@@ -2339,7 +2415,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(ModelChangeKind)(0),        // 1: outstep.v1.ModelChangeKind
@@ -2347,89 +2423,92 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(ModelKind)(0),              // 3: outstep.v1.ModelKind
 	(DispatchOrder)(0),          // 4: outstep.v1.DispatchOrder
 	(*Run)(nil),                 // 5: outstep.v1.Run
-	(*ControlCondition)(nil),    // 6: outstep.v1.ControlCondition
-	(*Reruns)(nil),              // 7: outstep.v1.Reruns
-	(*Reservation)(nil),         // 8: outstep.v1.Reservation
-	(*Ledger)(nil),              // 9: outstep.v1.Ledger
-	(*WorkerList)(nil),          // 10: outstep.v1.WorkerList
-	(*KeyVariant)(nil),          // 11: outstep.v1.KeyVariant
-	(*EndpointLimits)(nil),      // 12: outstep.v1.EndpointLimits
-	(*CostSample)(nil),          // 13: outstep.v1.CostSample
-	(*ReportedCosts)(nil),       // 14: outstep.v1.ReportedCosts
-	(*ModelChange)(nil),         // 15: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 16: outstep.v1.RunSpec
-	(*ForkOrigin)(nil),          // 17: outstep.v1.ForkOrigin
-	(*WakeTest)(nil),            // 18: outstep.v1.WakeTest
-	(*ParamChange)(nil),         // 19: outstep.v1.ParamChange
-	(*Model)(nil),               // 20: outstep.v1.Model
-	nil,                         // 21: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 22: outstep.v1.Run.FinalUsageEntry
-	nil,                         // 23: outstep.v1.Reruns.UsageEntry
-	nil,                         // 24: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 25: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 26: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 27: outstep.v1.Reservation.MaxCostsEntry
-	nil,                         // 28: outstep.v1.Reservation.CostCeilingsEntry
-	nil,                         // 29: outstep.v1.Reservation.UnreservedAmountsEntry
-	nil,                         // 30: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 31: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 32: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 33: outstep.v1.RunSpec.LabelsEntry
-	nil,                         // 34: outstep.v1.Model.BudgetEntry
-	nil,                         // 35: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 36: outstep.v1.Model.MaxUsagePerCallEntry
-	(*Provenance)(nil),          // 37: outstep.v1.Provenance
-	(*KeptInput)(nil),           // 38: outstep.v1.KeptInput
-	(*durationpb.Duration)(nil), // 39: google.protobuf.Duration
-	(*OpenAI)(nil),              // 40: outstep.v1.OpenAI
+	(*PendingDeletion)(nil),     // 6: outstep.v1.PendingDeletion
+	(*ControlCondition)(nil),    // 7: outstep.v1.ControlCondition
+	(*Reruns)(nil),              // 8: outstep.v1.Reruns
+	(*Reservation)(nil),         // 9: outstep.v1.Reservation
+	(*Ledger)(nil),              // 10: outstep.v1.Ledger
+	(*WorkerList)(nil),          // 11: outstep.v1.WorkerList
+	(*KeyVariant)(nil),          // 12: outstep.v1.KeyVariant
+	(*EndpointLimits)(nil),      // 13: outstep.v1.EndpointLimits
+	(*CostSample)(nil),          // 14: outstep.v1.CostSample
+	(*ReportedCosts)(nil),       // 15: outstep.v1.ReportedCosts
+	(*ModelChange)(nil),         // 16: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 17: outstep.v1.RunSpec
+	(*ForkOrigin)(nil),          // 18: outstep.v1.ForkOrigin
+	(*WakeTest)(nil),            // 19: outstep.v1.WakeTest
+	(*ParamChange)(nil),         // 20: outstep.v1.ParamChange
+	(*Model)(nil),               // 21: outstep.v1.Model
+	nil,                         // 22: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 23: outstep.v1.Run.FinalUsageEntry
+	nil,                         // 24: outstep.v1.Reruns.UsageEntry
+	nil,                         // 25: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 26: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 27: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 28: outstep.v1.Reservation.MaxCostsEntry
+	nil,                         // 29: outstep.v1.Reservation.CostCeilingsEntry
+	nil,                         // 30: outstep.v1.Reservation.UnreservedAmountsEntry
+	nil,                         // 31: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 32: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 33: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 34: outstep.v1.RunSpec.LabelsEntry
+	nil,                         // 35: outstep.v1.Model.BudgetEntry
+	nil,                         // 36: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 37: outstep.v1.Model.MaxUsagePerCallEntry
+	(*Provenance)(nil),          // 38: outstep.v1.Provenance
+	(*KeptInput)(nil),           // 39: outstep.v1.KeptInput
+	(*durationpb.Duration)(nil), // 40: google.protobuf.Duration
+	(*OpenAI)(nil),              // 41: outstep.v1.OpenAI
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	16, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	17, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	15, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	37, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
-	21, // 4: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
-	9,  // 5: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
-	7,  // 6: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	22, // 7: outstep.v1.Run.final_usage:type_name -> outstep.v1.Run.FinalUsageEntry
-	23, // 8: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	24, // 9: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	25, // 10: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	26, // 11: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	27, // 12: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
-	28, // 13: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
-	29, // 14: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
-	10, // 15: outstep.v1.Ledger.worker_list:type_name -> outstep.v1.WorkerList
-	30, // 16: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	31, // 17: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	32, // 18: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
-	11, // 19: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
-	38, // 20: outstep.v1.Ledger.kept_input:type_name -> outstep.v1.KeptInput
-	14, // 21: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
-	1,  // 22: outstep.v1.ModelChange.kind:type_name -> outstep.v1.ModelChangeKind
-	2,  // 23: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	20, // 24: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	19, // 25: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
-	17, // 26: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
-	33, // 27: outstep.v1.RunSpec.labels:type_name -> outstep.v1.RunSpec.LabelsEntry
-	39, // 28: outstep.v1.RunSpec.min_step_duration:type_name -> google.protobuf.Duration
-	18, // 29: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
-	3,  // 30: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	40, // 31: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	39, // 32: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	39, // 33: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	34, // 34: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	35, // 35: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	36, // 36: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	4,  // 37: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	8,  // 38: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	13, // 39: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	12, // 40: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	16, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	38, // 3: outstep.v1.Run.provenance:type_name -> outstep.v1.Provenance
+	22, // 4: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	10, // 5: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
+	8,  // 6: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
+	23, // 7: outstep.v1.Run.final_usage:type_name -> outstep.v1.Run.FinalUsageEntry
+	6,  // 8: outstep.v1.Run.pending_deletion:type_name -> outstep.v1.PendingDeletion
+	0,  // 9: outstep.v1.PendingDeletion.previous_state:type_name -> outstep.v1.RunState
+	24, // 10: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	25, // 11: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	26, // 12: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	27, // 13: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	28, // 14: outstep.v1.Reservation.max_costs:type_name -> outstep.v1.Reservation.MaxCostsEntry
+	29, // 15: outstep.v1.Reservation.cost_ceilings:type_name -> outstep.v1.Reservation.CostCeilingsEntry
+	30, // 16: outstep.v1.Reservation.unreserved_amounts:type_name -> outstep.v1.Reservation.UnreservedAmountsEntry
+	11, // 17: outstep.v1.Ledger.worker_list:type_name -> outstep.v1.WorkerList
+	31, // 18: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	32, // 19: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	33, // 20: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	12, // 21: outstep.v1.Ledger.key_variants:type_name -> outstep.v1.KeyVariant
+	39, // 22: outstep.v1.Ledger.kept_input:type_name -> outstep.v1.KeptInput
+	15, // 23: outstep.v1.CostSample.reported_costs:type_name -> outstep.v1.ReportedCosts
+	1,  // 24: outstep.v1.ModelChange.kind:type_name -> outstep.v1.ModelChangeKind
+	2,  // 25: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
+	21, // 26: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	20, // 27: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	18, // 28: outstep.v1.RunSpec.origin:type_name -> outstep.v1.ForkOrigin
+	34, // 29: outstep.v1.RunSpec.labels:type_name -> outstep.v1.RunSpec.LabelsEntry
+	40, // 30: outstep.v1.RunSpec.min_step_duration:type_name -> google.protobuf.Duration
+	19, // 31: outstep.v1.ForkOrigin.wake_test:type_name -> outstep.v1.WakeTest
+	3,  // 32: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	41, // 33: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	40, // 34: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	40, // 35: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	35, // 36: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	36, // 37: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	37, // 38: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	4,  // 39: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	9,  // 40: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	14, // 41: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	13, // 42: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -2440,14 +2519,14 @@ func file_outstep_v1_run_proto_init() {
 	file_outstep_v1_openai_proto_init()
 	file_outstep_v1_provenance_proto_init()
 	file_outstep_v1_replay_proto_init()
-	file_outstep_v1_run_proto_msgTypes[1].OneofWrappers = []any{}
+	file_outstep_v1_run_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

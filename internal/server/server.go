@@ -20,6 +20,7 @@ import (
 	"outstep/internal/rpc/readdelay"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/rpc/transport"
+	"outstep/internal/server/archive"
 	"outstep/internal/server/coordinatorserver"
 	"outstep/internal/server/dashboard"
 	"outstep/internal/server/httpapi"
@@ -128,11 +129,12 @@ func Run(ctx context.Context, config Config) error {
 	host.Register(grpcServer)
 	router.RegisterTunnelService(grpcServer)
 	rpc.RegisterShardServiceServer(grpcServer, shardService)
-	rpc.RegisterCoordinatorServiceServer(grpcServer, sessionService{coordinatorService, router, sessions})
+	archiveService := newArchiveService(config, cluster, host.GetHandle(0), router)
+	rpc.RegisterCoordinatorServiceServer(grpcServer,
+		sessionService{coordinatorService, router, sessions, archiveService})
 	rpc.RegisterRegionServiceServer(grpcServer, &regionserver.Service{})
 	rpc.RegisterLookupServiceServer(grpcServer, query.LookupService{Cluster: cluster})
 	rpc.RegisterScrubServiceServer(grpcServer, scrubber)
-	archiveService := newArchiveService(config, cluster, host.GetHandle(0), router)
 	if archiveService != nil {
 		rpc.RegisterArchiveServiceServer(grpcServer, archiveService)
 		go archiveService.Run(nodeCtx)
@@ -174,11 +176,12 @@ func Run(ctx context.Context, config Config) error {
 	return err
 }
 
-// sessionService adds the one method of rpc.CoordinatorService that a server serves on behalf of another.
+// sessionService has the methods of rpc.CoordinatorService that need more than the coordinator.
 type sessionService struct {
 	*coordinatorserver.Service
 	router   *routing.Router
 	sessions *relay.Relay
+	archive  *archive.Service
 }
 
 func (service sessionService) Schedule(stream rpc.CoordinatorService_ScheduleServer) error {

@@ -11,6 +11,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/storage/objectstore"
 )
 
 // startS3Server starts the SeaweedFS binary that OUTSTEP_WEED names, with one bucket, and sets the AWS variables.
@@ -53,6 +55,16 @@ func startS3Server(t *testing.T, bucket string) {
 func TestArchiveOnS3Server(t *testing.T) {
 	startS3Server(t, "studio")
 	checkRestoreAfterLoss(t, "s3://studio/towns/", "max_skew: 6", false)
+	checkPurge(t, "s3://studio/purged")
+	bucket, err := objectstore.Open("s3://studio/purged")
+	require.NoError(t, err)
+	names, err := bucket.ListNames(t.Context(), "runs", 1)
+	require.NoError(t, err)
+	if len(names) > 0 { // SeaweedFS lists empty directories for a while.
+		names, err = bucket.ListNames(t.Context(), "runs/"+names[0]+"/manifests", 1)
+	}
+	require.NoError(t, err)
+	require.Empty(t, names)
 	startOutstep(t, "runs", "--archive", "s3://studio/other").requireExit(1, "the URL has no archive")
 	startOutstep(t, "runs", "--archive", "s3://missing").requireExit(1, "bucket does not exist")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")

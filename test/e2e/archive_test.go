@@ -196,6 +196,72 @@ func TestArchiveSurvivesAnOutageAndNamesEachLostObject(t *testing.T) {
 	require.Equal(t, 1, checkedCount)
 }
 
+func TestArchiveGetsTheStepsAndTheGroupOfARunThatIsDeletedDuringAnOutage(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "archive")
+	url := "file://" + directory
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	lost := startArchivedCluster(t, url, 2)
+	lost.startCommand(t, "group", "set", "default", "--weight", "3", "--budget", "calls=5000").requireExit(0)
+	path := startModel(t, respondRandomly).writeScenario(t, 20, buildAgentLines(4)...)
+	kept := lost.submitRun(t, path)
+	kept.runCommand("wait")
+	deleted := lost.submitRun(t, startModel(t, func(call *call) {
+		if call.Step > 5 {
+			<-call.request.Context().Done()
+		}
+		respondRandomly(call)
+	}).writeScenario(t, 20, buildAgentLines(4)...))
+	waitUntil(t, "five steps are saved", func() bool { return deleted.getStatus().MinStep == 5 })
+	expected := deleted.runCommand("export", "--steps=:5")
+	deleted.runCommand("delete", "--yes")
+	deleted.cluster.startCommand(t, "status", deleted.id).requireExit(1)
+	groups := lost.startCommand(t, "group", "list", "--json").requireExit(0)
+
+	require.NoError(t, os.Remove(directory))
+	lost.waitForArchiveSince(t, time.Now())
+	waitUntil(t, "the deletion is archived", func() bool {
+		return !strings.Contains(runOutstep(t, "runs", "--archive", url), deleted.id+" ")
+	})
+	lost.Kill()
+	require.Equal(t, expected, runOutstep(t, "export", deleted.id, "--archive", url, "--steps=:5"))
+	restored := t.TempDir()
+	for range 2 {
+		runOutstep(t, "restore", "--all", "--archive", url, "--data-dir", restored)
+	}
+	require.Equal(t, groups, runOutstep(t, "group", "list", "--json", "--data-dir", restored))
+}
+
+func TestPurgeRemovesOnlyItsRunFromTheArchive(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	directory := t.TempDir()
+	checkPurge(t, "file://"+directory)
+	for _, key := range listObjects(t, directory) {
+		require.NotRegexp(t, "^runs/", key)
+	}
+}
+
+func checkPurge(t *testing.T, url string) {
+	cluster := startArchivedCluster(t, url, 1)
+	path := startModel(t, respondRandomly).writeScenario(t, 5, buildAgentLines(4)...)
+	purged, other := cluster.submitRun(t, path), cluster.submitRun(t, path)
+	purged.waitUntilArchived(5)
+	other.waitUntilArchived(5)
+	purged.runCommand("delete", "--purge")
+	startOutstep(t, "restore", purged.id, "--archive", url, "--check").requireExit(1, "no readable run")
+	require.Contains(t, runOutstep(t, "restore", other.id, "--archive", url, "--check"), "up to step 5 of 5")
+
+	startOutstep(t, "delete", other.id, "--purge", "--archive", url).requireExit(1, "was not deleted")
+	other.runCommand("delete")
+	waitUntil(t, "the deletion is archived", func() bool {
+		return !strings.Contains(runOutstep(t, "runs", "--archive", url), other.id+" ")
+	})
+	runOutstep(t, "delete", other.id, "--purge", "--archive", url)
+	startOutstep(t, "restore", other.id, "--archive", url, "--check").requireExit(1, "no readable run")
+}
+
 func TestArchiveURLsAreChecked(t *testing.T) {
 	t.Parallel()
 	for url, message := range map[string]string{

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"net/http"
 
 	"outstep/internal/rpc/api"
@@ -31,9 +30,12 @@ func (client *Client) GetBackup(ctx context.Context, run api.RunReference, save 
 }
 
 // RestoreRun creates the run id from a backup. Each attempt calls write for the whole file, possibly concurrently.
-func (client *Client) RestoreRun(ctx context.Context, id string, write func(io.Writer) error) (*api.Submission, error) {
+// It also succeeds if a call with the same restoreID has created the run.
+func (client *Client) RestoreRun(
+	ctx context.Context, id string, restoreID uint64, write func(io.Writer) error,
+) (*api.Submission, error) {
 	return requestJSON[api.Submission](ctx, client, request{
 		method: http.MethodPut, writeBody: write, maxRestartCount: maxTransferRestartCount,
-		path: buildRunPath(api.RunReference{ID: id}, "/backup", "restore_id", rand.Uint64()), control: newControl(id),
+		path: buildRunPath(api.RunReference{ID: id}, "/backup", "restore_id", restoreID), control: newControl(id),
 	})
 }

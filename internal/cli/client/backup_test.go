@@ -51,7 +51,7 @@ func TestARestoreThatOutlastsTheTimeoutIsRepeatedABoundedNumberOfTimes(t *testin
 			require.NoError(t, err)
 			restorer := &slowRestorer{failureCount: failureCount}
 			client.transport = restorer
-			_, err = client.RestoreRun(t.Context(), "town", func(io.Writer) error { return nil })
+			_, err = client.RestoreRun(t.Context(), "town", 1, func(io.Writer) error { return nil })
 			require.ErrorIs(t, err, expected)
 			require.Len(t, restorer.restoreIDs, maxTransferRestartCount+1)
 			require.NotEmpty(t, restorer.restoreIDs[0])

@@ -36,7 +36,7 @@ func TestEachAttemptOfAControlRequestHasTheSameIDAndANewVersion(t *testing.T) {
 		"pause step": func(client *Client) error { return client.SetPauseStep(ctx, testRun, "5") },
 		"rewind":     func(client *Client) error { return getError(client.RewindRun(ctx, testRun, false)) },
 		"restore": func(client *Client) error {
-			return getError(client.RestoreRun(ctx, "town", func(io.Writer) error { return nil }))
+			return getError(client.RestoreRun(ctx, "town", 1, func(io.Writer) error { return nil }))
 		},
 		"submit": func(client *Client) error {
 			return getError(client.SubmitRun(ctx, "town", &pb.RunSpec{}, nil, false))

@@ -5,6 +5,8 @@ type GroupChange struct {
 	Weight *float64 `json:"weight"`
 	// An amount of nil removes that budget.
 	Budget map[string]*float64 `json:"budget"`
+	// DeletedUsage raises what the group's deleted runs have spent to at least these amounts.
+	DeletedUsage map[string]float64 `json:"deleted_usage"`
 }
 
 // Group describes the runs that share a weight and budgets.

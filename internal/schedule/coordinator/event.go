@@ -93,6 +93,9 @@ type (
 		// AllowsModelChange applies to a resume.
 		AllowsModelChange bool
 		Condition         *pb.ControlCondition
+		// These apply to a deletion, as in pb.ControlRunRequest.
+		PendingDeletion  *pb.PendingDeletion
+		FinishesDeletion bool
 	}
 	// PauseStepRequested sets the step at which every agent stops. A Step of 0 withdraws it.
 	PauseStepRequested struct {

@@ -78,11 +78,22 @@ func (event GroupRequested) applyTo(core *Core) {
 	} else if core.groups[group.GetName()] == nil && len(core.groups) >= maxGroupCount {
 		err = catalog.NewRefusal(catalog.WrongState, "the cluster is at its limit of %d groups", maxGroupCount)
 	} else {
+		core.raiseDeletedUsage(group, event.Change.GetDeletedUsage())
 		core.groups[group.GetName()] = group
 		core.proposeRoster()
 		core.afterCommands(func() { core.dispatcher.SetGroup(group) }) // No call uses a budget before it is saved.
 	}
 	core.sendReply(Reply{Request: event.Request, Err: err})
+}
+
+func (core *Core) raiseDeletedUsage(group *pb.Group, usage map[string]float64) {
+	raised := maps.Clone(usage)
+	maps.DeleteFunc(raised, func(name string, amount float64) bool { return amount <= group.GetDeletedUsage()[name] })
+	for _, name := range slices.Sorted(maps.Keys(raised)) {
+		added := map[string]float64{name: raised[name] - group.GetDeletedUsage()[name]}
+		core.dispatcher.AddEndedUsage(group.GetName(), added, 1)
+	}
+	proto.Merge(group, &pb.Group{DeletedUsage: raised})
 }
 
 func (core *Core) listSavedGroups() (groups []*pb.Group) {

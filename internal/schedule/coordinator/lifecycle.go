@@ -74,8 +74,10 @@ func (event StateRequested) applyTo(core *Core) {
 	case event.State == pb.RunState_RUN_STATE_DELETING && core.isStaging(event.Run): // See afterStagingCheck.
 		core.saveEnd(event.Run, event.State)
 		core.dropRun(event.Run, func() { onDone(nil) })
+	case event.FinishesDeletion:
+		core.finishDeletion(event.Run, func() { onDone(nil) })
 	case event.State != pb.RunState_RUN_STATE_RUNNING:
-		core.stopRun(request, event.State, run.countPendingStop(onDone))
+		core.stopRun(request, event, run.countPendingStop(onDone))
 	case run != nil && run.pendingStopCount > 0: // That stop was decided first, so it must not be saved last.
 		core.afterBarrier(run, func() { core.resumeRun(request, event.AllowsModelChange, onDone) })
 	default:
@@ -178,8 +180,8 @@ func (core *Core) saveEnd(uid world.RunUID, state pb.RunState) {
 }
 
 // stopRun pauses, cancels or deletes a run. The last two abort its calls.
-func (core *Core) stopRun(request *controlRequest, state pb.RunState, onDone func(error)) {
-	uid := request.uid
+func (core *Core) stopRun(request *controlRequest, event StateRequested, onDone func(error)) {
+	uid, state := request.uid, event.State
 	onUnchanged := func(err error) {
 		if err == nil && isPausedForDisks(core.catalog.Get(uid)) && core.continueControl(request) {
 			core.savePause(uid, requestedPauseReason, nil) // This one must not end by itself.
@@ -194,32 +196,9 @@ func (core *Core) stopRun(request *controlRequest, state pb.RunState, onDone fun
 		case state == pb.RunState_RUN_STATE_CANCELED:
 			core.saveEnd(uid, state)
 		default:
-			entry := proto.CloneOf(core.catalog.Get(uid))
-			catalog.AddRequestID(entry, request.condition)
-			core.catalog.Put(entry) // saveEnd saves the id atomically with the state.
-			core.saveEnd(uid, state)
-			core.dropRun(uid, func() { onDone(nil) })
+			core.deleteRun(request, event.PendingDeletion, func() { onDone(nil) })
 			return
 		}
 		onDone(nil)
-	})
-}
-
-// dropRun removes an invisible run. Shard 0 is last, so the catalog entry remains for the
-// next coordinator until all records are gone.
-func (core *Core) dropRun(uid world.RunUID, onDropped func()) {
-	command := &pb.Command{Kind: &pb.Command_DropRun{DropRun: uint64(uid)}}
-	entry := core.catalog.Get(uid)
-	if hasNewUsage := core.keepGroupUsage(entry); core.keepRequestIDs(entry) || hasNewUsage {
-		core.proposeRoster()
-	}
-	core.afterCommands(func() {
-		core.afterStagingCheck(uid, func() {
-			core.proposeToOtherShards(nil, func(int) *pb.Command { return command }, func() {
-				core.catalog.Remove(uid)
-				core.proposeCommand(command)
-				onDropped()
-			})
-		})
 	})
 }

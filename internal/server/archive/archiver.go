@@ -3,13 +3,10 @@ package archive
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
-	"path"
 	"slices"
 	"sync"
 	"time"
@@ -46,18 +43,26 @@ type archiver struct {
 	identity  string
 	probeTime time.Time
 	probeErr  error
-	// runs has the visible runs, and is nil until they have been listed.
+	// runs has the visible runs and the pending deletions, and is nil until they have been listed.
 	runs     map[uint64]*runState
 	listTime time.Time
-	// undeletedUIDs has the runs of the archive, of any cluster, that it does not list as deleted.
-	undeletedUIDs map[uint64]bool
-	// incrementCount is that of the increments in progress.
+	// listing has the runs of the archive, of any cluster.
+	listing runListing
+	// Only the probing goroutine uses leftoverTime, at which it has last looked for objects of purged runs.
+	leftoverTime time.Time
+	// The archive had every group at groupTime. archivedGroups has those that this leader has found or put there.
+	groups         []*pb.Group
+	archivedGroups map[string]*pb.Group
+	groupTime      time.Time
+	// incrementCount is that of the increments and purges in progress.
 	incrementCount int
 }
 
-func newArchiver(config Config) *archiver {
+// newArchiver takes the time at which the archive was last known to lack nothing.
+func newArchiver(config Config, syncTime time.Time) *archiver {
 	return &archiver{
 		Config: config, layout: layout{config.Bucket}, probeTime: time.Now(), changed: contexts.NewSignal(),
+		listTime: syncTime, groupTime: syncTime,
 	}
 }
 
@@ -81,73 +86,10 @@ func (archiver *archiver) run(ctx context.Context) {
 	}
 }
 
-func (archiver *archiver) probeBucket(ctx context.Context) {
-	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	identity, err := archiver.layout.getIdentity(probeCtx)
-	if errors.Is(err, fs.ErrNotExist) {
-		identity = formatLine + rand.Text() + "\n"
-		err = wrapBucketError(identityKey, archiver.Bucket.PutObject(probeCtx, identityKey, []byte(identity)))
-	}
-	if err == nil && identity != archiver.identity { // Only this goroutine writes it.
-		err = archiver.openArchive(ctx, identity)
-	}
-	if err == nil {
-		err = archiver.markDeletedRuns(ctx)
-	}
-	archiver.mutex.Lock()
-	defer archiver.mutex.Unlock()
-	if err != nil && archiver.probeErr == nil && ctx.Err() == nil {
-		slog.Warn("the archive is unusable; retrying", "error", err)
-	}
-	archiver.probeTime, archiver.probeErr = time.Now(), err
-}
-
-// openArchive discards what is known about another one.
-func (archiver *archiver) openArchive(ctx context.Context, identity string) error {
-	uids, err := archiver.layout.listUIDs(ctx, runsDirectory)
-	deletedUIDs, deletedErr := archiver.layout.listUIDs(ctx, deletedDirectory)
-	if err := cmp.Or(err, deletedErr); err != nil {
-		return err
-	}
-	maps.DeleteFunc(uids, func(uid uint64, _ bool) bool { return deletedUIDs[uid] })
-	archiver.mutex.Lock()
-	defer archiver.mutex.Unlock()
-	archiver.identity, archiver.undeletedUIDs = identity, uids
-	for uid, state := range archiver.runs {
-		archiver.runs[uid] = &runState{entry: state.entry, syncTime: state.getSyncTime()}
-	}
-	archiver.changed.Notify()
-	return nil
-}
-
-// markDeletedRuns trusts only the shard's record of a deletion. A run may also be absent from the catalog because
-// another cluster has it, or because this one was rolled back.
-func (archiver *archiver) markDeletedRuns(ctx context.Context) error {
-	archiver.mutex.Lock()
-	absentUIDs := slices.DeleteFunc(slices.Collect(maps.Keys(archiver.undeletedUIDs)), func(uid uint64) bool {
-		return archiver.runs[uid] != nil
-	})
-	archiver.mutex.Unlock()
-	for _, uid := range absentUIDs {
-		if !archiver.WasDeleted(world.RunUID(uid)) {
-			continue
-		}
-		key := path.Join(deletedDirectory, formatUID(uid))
-		if err := archiver.Bucket.PutObject(ctx, key, []byte(formatLine)); err != nil {
-			return bucketError{key, err}
-		}
-		archiver.mutex.Lock()
-		delete(archiver.undeletedUIDs, uid)
-		archiver.mutex.Unlock()
-	}
-	return nil
-}
-
 // updateRuns keeps the earlier list if the catalog is unreadable, which the cluster's health shows anyway.
 func (archiver *archiver) updateRuns(ctx context.Context) {
 	startTime := time.Now()
-	entries, err := archiver.Cluster.ListRuns(ctx)
+	entries, groups, err := archiver.ReadCatalog(ctx)
 	if err != nil {
 		return
 	}
@@ -155,62 +97,107 @@ func (archiver *archiver) updateRuns(ctx context.Context) {
 	defer archiver.mutex.Unlock()
 	runs := make(map[uint64]*runState, len(entries))
 	for _, entry := range entries {
-		state := cmp.Or(archiver.runs[entry.GetUid()], &runState{syncTime: cmp.Or(archiver.listTime, startTime)})
-		state.setEntry(entry)
-		runs[entry.GetUid()] = state
+		if entry.IsVisible() || entry.GetPendingDeletion() != nil {
+			state := cmp.Or(archiver.runs[entry.GetUid()], &runState{syncTime: archiver.listTime})
+			state.setEntry(entry, archiver.listTime)
+			runs[entry.GetUid()] = state
+		}
 	}
-	archiver.runs, archiver.listTime = runs, startTime
+	for _, group := range groups {
+		group.DeletingUids = nil
+	}
+	archiver.runs, archiver.groups, archiver.listTime = runs, groups, startTime
+	if len(archiver.listChangedGroups()) == 0 {
+		archiver.groupTime = startTime
+	}
 }
 
 func (archiver *archiver) startIncrements(ctx context.Context) {
 	archiver.mutex.Lock()
 	defer archiver.mutex.Unlock()
-	if archiver.identity == "" || archiver.probeErr != nil || ctx.Err() != nil {
+	if archiver.identity == "" || ctx.Err() != nil {
 		return
 	}
 	now := time.Now()
 	due := slices.DeleteFunc(slices.Collect(maps.Values(archiver.runs)), func(state *runState) bool {
-		return state.isWriting || state.isFinal || state.dueTime.After(now)
+		return state.isWriting || state.isDone() || state.dueTime.After(now)
 	})
 	slices.SortFunc(due, compareUrgency)
-	for _, state := range due[:min(len(due), maxIncrementCount-archiver.incrementCount)] {
+	for _, state := range due {
+		uid, slotCount := state.entry.GetUid(), 1
+		var work func() error
+		switch {
+		case state.canBeDropped(): // That frees the disks even while the bucket is unusable or hangs.
+			work, slotCount = func() error { return archiver.FinishDeletion(ctx, world.RunUID(uid)) }, 0
+		case archiver.probeErr != nil || archiver.incrementCount == maxIncrementCount:
+			continue
+		case state.deletion.GetPurges():
+			work = func() error { return archiver.purgeRun(ctx, uid) }
+		default:
+			increment := &increment{
+				cluster: archiver.Cluster, layout: archiver.layout, identity: archiver.identity, run: state.entry,
+				deletion: state.deletion, maxBytes: cmp.Or(archiver.MaxIncrementBytes, maxIncrementBytes),
+			}
+			work = func() error { return archiver.writeIncrement(ctx, state, increment) }
+		}
 		state.isWriting, state.dueTime = true, now.Add(archiver.Interval)
-		archiver.incrementCount++
-		archiver.undeletedUIDs[state.entry.GetUid()] = true
-		go archiver.writeIncrement(ctx, state, state.chain, &increment{
-			cluster: archiver.Cluster, layout: archiver.layout, identity: archiver.identity, run: state.entry,
-			maxBytes: cmp.Or(archiver.MaxIncrementBytes, maxIncrementBytes),
-		})
+		archiver.incrementCount += slotCount
+		go func() { archiver.finishWork(ctx, state, slotCount, work()) }()
 	}
 }
 
-func (archiver *archiver) writeIncrement(ctx context.Context, state *runState, previous *chain, increment *increment) {
-	var extended *chain
-	startTime, err := time.Now(), error(nil)
-	if previous == nil {
-		previous, err = archiver.layout.loadChain(ctx, increment.run.GetUid())
-	}
-	if err == nil {
-		extended, err = increment.extendChain(ctx, previous)
-	}
+func (archiver *archiver) finishWork(ctx context.Context, state *runState, slotCount int, err error) {
 	defer archiver.changed.Notify()
 	archiver.mutex.Lock()
 	defer archiver.mutex.Unlock()
 	if _, isBucketError := errors.AsType[bucketError](err); isBucketError && state.err == nil && ctx.Err() == nil {
-		slog.Warn("a run cannot be archived; retrying", "run", increment.run.GetName(), "error", err)
+		slog.Warn("a run cannot be archived; retrying", "run", state.entry.GetName(), "error", err)
 	}
-	archiver.incrementCount--
-	state.isWriting, state.err = false, err
-	switch {
-	case err != nil:
+	archiver.incrementCount -= slotCount
+	if state.isWriting, state.err = false, err; err != nil {
 		state.dueTime = time.Now().Add(archiver.Interval / pollsPerInterval)
+	}
+}
+
+func (archiver *archiver) purgeRun(ctx context.Context, uid uint64) error {
+	if err := archiver.layout.purgeRun(ctx, uid); err != nil {
+		return err
+	}
+	archiver.mutex.Lock()
+	delete(archiver.listing.storedUIDs, uid)
+	archiver.listing.purgedUIDs[uid] = true
+	archiver.mutex.Unlock()
+	return archiver.FinishDeletion(ctx, world.RunUID(uid))
+}
+
+func (archiver *archiver) writeIncrement(ctx context.Context, state *runState, increment *increment) (err error) {
+	startTime, uid := time.Now(), increment.run.GetUid()
+	if err := archiver.registerRun(ctx, uid); err != nil {
+		return err
+	}
+	previous := state.chain // Only this goroutine writes it.
+	if previous == nil {
+		if previous, err = archiver.layout.loadChain(ctx, uid); err != nil {
+			return err
+		}
+	}
+	extended, err := increment.extendChain(ctx, previous)
+	if err != nil {
+		return err
+	}
+	archiver.mutex.Lock()
+	defer archiver.mutex.Unlock()
+	switch state.chain = extended; {
 	case extended.head.GetCoveredSteps() < 0:
-		state.chain, state.dueTime = extended, time.Now()
+		state.dueTime = time.Now()
+	case increment.deletion != nil: // No reader has seen a step that was saved after the increment began.
+		state.isFinal, state.syncTime, state.dueTime = true, startTime, time.Now()
 	case extended == previous && !increment.run.IsActive() && proto.Equal(state.entry, increment.run):
 		state.chain, state.isFinal = &chain{head: extended.head, run: extended.run, sequence: extended.sequence}, true
 	default:
-		state.chain, state.syncTime = extended, startTime
+		state.syncTime = startTime
 	}
+	return nil
 }
 
 // getStatus returns nil until the runs have been listed.
@@ -222,14 +209,16 @@ func (archiver *archiver) getStatus() *pb.ArchiveStatus {
 	}
 	status, age := &pb.ArchiveStatus{Runs: map[uint64]*pb.ArchivedStep{}}, time.Since(archiver.listTime)
 	bucketErr, lateErr := error(nil), errors.New("the runs cannot be listed")
+	if groupAge := time.Since(archiver.groupTime); groupAge > age {
+		age, lateErr = groupAge, errors.New("the groups are still being copied")
+	}
 	for uid, state := range archiver.runs {
 		status.Runs[uid] = state.describeChain()
 		if _, isBucketError := errors.AsType[bucketError](state.err); isBucketError {
 			bucketErr = state.err
 		}
 		if runAge := time.Since(state.getSyncTime()); runAge > age {
-			age = runAge
-			lateErr = fmt.Errorf("run %q: %w", state.entry.GetName(), cmp.Or(state.err, errBacklog))
+			age, lateErr = runAge, state.describeDelay()
 		}
 	}
 	switch {
@@ -243,5 +232,3 @@ func (archiver *archiver) getStatus() *pb.ArchiveStatus {
 	status.Age = durationpb.New(age)
 	return status
 }
-
-var errBacklog = errors.New("its records are still being copied")

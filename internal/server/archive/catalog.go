@@ -45,11 +45,12 @@ func ReadCatalog(ctx context.Context, bucket objectstore.Bucket) (*Catalog, erro
 	} else if err != nil {
 		return nil, err
 	}
-	uids, err := layout.listUIDs(ctx, runsDirectory)
-	deletedUIDs, deletedErr := layout.listUIDs(ctx, deletedDirectory)
-	if err := cmp.Or(err, deletedErr); err != nil {
+	listing, err := layout.listRuns(ctx)
+	if err != nil {
 		return nil, err
 	}
+	uids, deletedUIDs := listing.storedUIDs, listing.deletedUIDs
+	maps.DeleteFunc(uids, func(uid uint64, _ bool) bool { return listing.purgedUIDs[uid] })
 	runs, failures := make([]*Run, len(uids)), make([]error, len(uids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxDownloadCount)

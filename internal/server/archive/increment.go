@@ -34,7 +34,6 @@ var (
 // Cluster is the part of query.Cluster that an archiver reads.
 type Cluster interface {
 	backup.Source
-	ListRuns(context.Context) ([]*pb.Run, error)
 	GetHistoryID(context.Context, *pb.Run, api.Selection) (*query.HistoryID, error)
 	ConfirmHistoryID(context.Context, *pb.Run, *query.HistoryID) error
 	ScanHistory(context.Context, *pb.Run, *api.ScanRequest, *query.HistoryID, world.RecordVisitor) error
@@ -51,6 +50,8 @@ type increment struct {
 	run      *pb.Run
 	progress *pb.Progress
 	next     *pb.ArchiveManifest
+	// deletion is nil unless the run is deleted. run is then its last visible entry.
+	deletion *pb.PendingDeletion
 }
 
 // extendChain returns previous itself if the archive lacks nothing.
@@ -142,9 +143,13 @@ func (increment *increment) startManifest(parent *manifest, startTime int64) {
 		CreationTime: startTime, IsCatchingUp: true, CoveredSteps: increment.progress.GetSavedSteps(),
 		Progress: &pb.Progress{MinStep: increment.run.GetSpec().GetFirstStep() - 1, Inputs: new(pb.InputProgress)},
 	}
+	if increment.deletion != nil { // A later run with its name may have reached the archive first.
+		increment.next.CreationTime = min(startTime, increment.deletion.GetRequestTime())
+	}
 	if next := increment.next; parent != nil {
 		next.ParentKey, next.CreationTime, next.IsCatchingUp = parent.key, parent.CreationTime, parent.IsCatchingUp
 		next.Progress.MinStep, next.InputsDigest = parent.GetProgress().GetMinStep(), parent.GetInputsDigest()
+		next.HighestStep = parent.GetHighestStep()
 		next.Progress.Inputs.Count = parent.GetProgress().GetInputs().GetCount()
 	}
 }
@@ -213,7 +218,9 @@ func (increment *increment) writeRecords(
 	}
 	writer := &recordWriter{objects: newObjectWriter(ctx, increment.layout, increment.run, "records")}
 	err = increment.scanRecords(ctx, id, previousStep, lastStep, func(record *world.Record, encoded []byte) error {
-		if record.Step > previousStep && record.Step <= completeStep && writer.byteCount >= increment.maxBytes {
+		// It must first replace the tail that it discards, or the archive would have less than before.
+		canEnd := record.Step > previousStep && (!next.DiscardsTail || int32(record.Step) > next.HighestStep)
+		if canEnd && record.Step <= completeStep && writer.byteCount >= increment.maxBytes {
 			completeStep = record.Step - 1
 			return errIncrementFull
 		}
@@ -221,6 +228,7 @@ func (increment *increment) writeRecords(
 		if hasBirths && record.Step > completeStep && !saved.hasFamily(record) || !clocks.acceptRecord(record) {
 			return nil
 		}
+		next.HighestStep = max(next.HighestStep, int32(record.Step))
 		return writer.writeRecord(record.AgentStep, encoded)
 	})
 	if errors.Is(err, errIncrementFull) {
@@ -255,11 +263,12 @@ func (increment *increment) writeInputs(ctx context.Context) (err error) {
 }
 
 // finishManifest reads the catalog entry and the totals again, and returns the entry as it is archived.
-func (increment *increment) finishManifest(ctx context.Context, previous *chain) (*pb.Run, error) {
+func (increment *increment) finishManifest(ctx context.Context, previous *chain) (run *pb.Run, err error) {
 	earlier, next := increment.run, increment.next
-	run, err := increment.cluster.GetRun(ctx, earlier.GetName())
-	if err != nil {
-		return nil, err
+	if run = earlier; increment.deletion == nil {
+		if run, err = increment.cluster.GetRun(ctx, earlier.GetName()); err != nil {
+			return nil, err
+		}
 	}
 	if run.GetUid() != earlier.GetUid() || run.GetRewindGeneration() != earlier.GetRewindGeneration() ||
 		run.GetSpec().GetSteps() != earlier.GetSpec().GetSteps() || run.GetPauseStep() != earlier.GetPauseStep() ||
@@ -303,6 +312,7 @@ func (increment *increment) commitManifest(ctx context.Context, sequence int64) 
 	} else if identity != increment.identity {
 		return nil, bucketError{identityKey, errors.New("another archive has replaced this one")}
 	}
-	key, err := increment.layout.putMessage(ctx, formatManifestPrefix(increment.run.GetUid(), sequence), increment.next)
+	prefix := formatSequencePrefix(formatManifestDirectory(increment.run.GetUid()), sequence)
+	key, err := increment.layout.putMessage(ctx, prefix, increment.next)
 	return &manifest{increment.next, key}, err
 }

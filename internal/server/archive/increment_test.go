@@ -69,6 +69,14 @@ func (bucket *memoryBucket) ListNames(_ context.Context, directory string, maxCo
 	return names[:min(len(names), maxCount)], err
 }
 
+func (bucket *memoryBucket) DeleteTree(_ context.Context, key string) error {
+	return bucket.use(func() {
+		maps.DeleteFunc(bucket.objects, func(other string, _ []byte) bool {
+			return strings.HasPrefix(other+"/", key+"/")
+		})
+	})
+}
+
 // modelCluster has one run, whose records never repeat. Only their keys, positions and spans mean anything.
 type modelCluster struct {
 	Cluster
@@ -254,14 +262,17 @@ func (cluster *modelCluster) getHistory() *history {
 
 // readArchive requires that each agent's records follow each other, in the order of a scan.
 func readArchive(t *testing.T, bucket *memoryBucket) (*history, error) {
-	result, previous := new(history), world.AgentStep{Step: -1}
 	catalog, err := ReadCatalog(t.Context(), bucket)
 	if err != nil {
 		return nil, err
 	} else if len(catalog.Runs) == 0 {
-		return result, catalog.Err
+		return new(history), catalog.Err
 	}
-	run := catalog.Runs[0]
+	return readHistory(t, catalog.Runs[0])
+}
+
+func readHistory(t *testing.T, run *Run) (*history, error) {
+	result, previous := new(history), world.AgentStep{Step: -1}
 	manifests, err := run.readChain(t.Context())
 	if err != nil {
 		return nil, err

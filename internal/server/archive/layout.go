@@ -33,6 +33,8 @@ const (
 	formatLine       = "outstep archive 1\n"
 	runsDirectory    = "runs"
 	deletedDirectory = "deleted"
+	purgedDirectory  = "purged"
+	groupsDirectory  = "groups"
 	hashBytes        = 16
 )
 
@@ -78,9 +80,9 @@ func formatManifestDirectory(uid uint64) string {
 	return path.Join(runsDirectory, formatUID(uid), "manifests")
 }
 
-// formatManifestPrefix makes the manifest with the highest sequence number the first of a listing.
-func formatManifestPrefix(uid uint64, sequence int64) string {
-	return path.Join(formatManifestDirectory(uid), fmt.Sprintf("%016x", math.MaxInt64-sequence))
+// formatSequencePrefix makes the object with the highest sequence number the first of a listing.
+func formatSequencePrefix(directory string, sequence int64) string {
+	return path.Join(directory, fmt.Sprintf("%016x", math.MaxInt64-sequence))
 }
 
 // parseSequence returns 0 for the name or key of any other object.
@@ -93,9 +95,22 @@ func parseSequence(key string) int64 {
 	return math.MaxInt64 - inverse
 }
 
-func (layout layout) putObject(ctx context.Context, prefix string, content []byte) (key string, err error) {
-	key = prefix + formatHash(content)
-	return key, wrapBucketError(key, layout.bucket.PutObject(ctx, key, content))
+// putObject reads the object back, so nothing ever refers to one that the bucket has dropped or damaged on its way.
+func (layout layout) putObject(ctx context.Context, key string, content []byte) error {
+	if ctx.Err() != nil { // A former leader begins no write, and a directory ignores ctx.
+		return bucketError{key, context.Cause(ctx)}
+	}
+	if err := layout.bucket.PutObject(ctx, key, content); err != nil {
+		return bucketError{key, err}
+	}
+	stored, err := layout.bucket.GetObject(ctx, key)
+	if err == nil && !bytes.Equal(stored, content) {
+		err = errDamaged
+	}
+	if err != nil { // It is no loss, since a retry writes the object again.
+		return bucketError{key, errors.New("reading it back has failed: " + err.Error())}
+	}
+	return nil
 }
 
 func (layout layout) getObject(ctx context.Context, key string) ([]byte, error) {
@@ -110,11 +125,12 @@ func (layout layout) getObject(ctx context.Context, key string) ([]byte, error) 
 }
 
 func (layout layout) putMessage(ctx context.Context, prefix string, message proto.Message) (key string, err error) {
-	content, err := proto.Marshal(message)
+	content, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	if err != nil {
 		return "", err
 	}
-	return layout.putObject(ctx, prefix, content)
+	key = prefix + formatHash(content)
+	return key, layout.putObject(ctx, key, content)
 }
 
 func (layout layout) getMessage(ctx context.Context, key string, message proto.Message) error {
@@ -143,21 +159,12 @@ func openBlocks(key string, content []byte) func() (*pb.BackupBlock, error) {
 	}
 }
 
-// listUIDs ignores other names.
-func (layout layout) listUIDs(ctx context.Context, directory string) (map[uint64]bool, error) {
-	names, err := layout.bucket.ListNames(ctx, directory, math.MaxInt)
-	uids := map[uint64]bool{}
-	for _, name := range names {
-		if uid, err := strconv.ParseUint(name, 16, 64); err == nil {
-			uids[uid] = true
-		}
-	}
-	return uids, wrapBucketError(directory, err)
+// listManifests returns keys, newest first.
+func (layout layout) listManifests(ctx context.Context, uid uint64, maxCount int) ([]string, error) {
+	return layout.listKeys(ctx, formatManifestDirectory(uid), maxCount)
 }
 
-// listManifests returns keys, newest first.
-func (layout layout) listManifests(ctx context.Context, uid uint64, maxCount int) (keys []string, err error) {
-	directory := formatManifestDirectory(uid)
+func (layout layout) listKeys(ctx context.Context, directory string, maxCount int) (keys []string, err error) {
 	names, err := layout.bucket.ListNames(ctx, directory, maxCount)
 	for _, name := range names {
 		keys = append(keys, path.Join(directory, name))

@@ -57,9 +57,7 @@ func (writer *objectWriter) finishObject() error {
 	content := writer.content.Bytes()
 	key := writer.prefix + formatHash(content)
 	writer.file, writer.keys = nil, append(writer.keys, key)
-	writer.uploads.Go(func() error {
-		return wrapBucketError(key, writer.layout.bucket.PutObject(writer.ctx, key, content))
-	})
+	writer.uploads.Go(func() error { return writer.layout.putObject(writer.ctx, key, content) })
 	return context.Cause(writer.ctx)
 }
 

@@ -1,42 +1,76 @@
 package archive
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/world"
 )
+
+var errBacklog = errors.New("its records are still being copied")
 
 // runState decides when a run's next increment is due.
 type runState struct {
-	entry *pb.Run
+	// entry is the last visible one. deletion is nil unless the cluster keeps the run only for the archive.
+	entry    *pb.Run
+	deletion *pb.PendingDeletion
 	// chain is nil until it has been loaded.
 	chain *chain
 	// The archive has everything that was saved before syncTime.
 	syncTime, dueTime time.Time
 	err               error
 	isWriting         bool
-	// isFinal is set if the run has ended and the archive lacks nothing. It lasts until entry changes.
+	// isFinal is set if the run has ended or is deleted, and the archive lacks nothing.
+	// It lasts until entry changes.
 	isFinal bool
 }
 
-// setEntry makes an increment due at once if the run has stopped or changed in a way that a user waits for.
-func (state *runState) setEntry(entry *pb.Run) {
-	if state.isFinal && !proto.Equal(state.entry, entry) {
-		state.isFinal, state.syncTime, state.dueTime = false, time.Now(), time.Time{}
+// setEntry makes an increment due at once if the run has stopped or changed in a way that a user waits for. The catalog
+// had the previous entry at previousTime.
+func (state *runState) setEntry(entry *pb.Run, previousTime time.Time) {
+	deletion := entry.GetPendingDeletion()
+	entry.ControlRequestIds, entry.PendingDeletion = nil, nil
+	if deletion != nil {
+		entry.State = deletion.GetPreviousState()
 	}
-	if entry.GetState() != state.entry.GetState() || entry.GetRewindGeneration() != state.entry.GetRewindGeneration() {
+	isNewDeletion := deletion != nil && state.deletion == nil
+	if state.isFinal && (isNewDeletion || !proto.Equal(state.entry, entry)) {
+		state.isFinal, state.syncTime, state.dueTime = proto.Equal(state.entry, entry), previousTime, time.Time{}
+	}
+	if isNewDeletion || entry.GetState() != state.entry.GetState() ||
+		entry.GetRewindGeneration() != state.entry.GetRewindGeneration() {
 		state.dueTime = time.Time{}
 	}
-	state.entry = entry
+	state.entry, state.deletion = entry, deletion
+}
+
+// isDone reports whether the run needs nothing until its entry changes.
+func (state *runState) isDone() bool { return state.isFinal && state.deletion == nil }
+
+// canBeDropped reports whether the run is deleted and needs no further access to the archive.
+func (state *runState) canBeDropped() bool {
+	return state.isFinal && state.deletion != nil && !state.deletion.GetPurges()
 }
 
 func (state *runState) getSyncTime() time.Time {
-	if state.isFinal {
+	if state.isDone() {
 		return time.Now()
 	}
 	return state.syncTime
+}
+
+func (state *runState) describeDelay() error {
+	cause := cmp.Or(state.err, errBacklog)
+	if state.deletion != nil {
+		return fmt.Errorf("deleted run %q, whose records `outstep delete %s` would discard: %w",
+			state.entry.GetName(), world.RunUID(state.entry.GetUid()).FormatKeptID(), cause)
+	}
+	return fmt.Errorf("run %q: %w", state.entry.GetName(), cause)
 }
 
 func (state *runState) describeChain() *pb.ArchivedStep {
@@ -44,11 +78,7 @@ func (state *runState) describeChain() *pb.ArchivedStep {
 		return &pb.ArchivedStep{IsLoading: true}
 	}
 	head, run := state.chain.head, state.chain.run
-	archived := &pb.ArchivedStep{Step: int32(head.getMinStep()), RewindGeneration: run.GetRewindGeneration()}
-	if head.GetCoveredSteps() >= 0 {
-		archived.State, archived.Steps = run.GetState(), run.GetSpec().GetSteps()
-	}
-	return archived
+	return &pb.ArchivedStep{Step: int32(head.getMinStep()), RewindGeneration: run.GetRewindGeneration()}
 }
 
 // compareUrgency puts the active runs first, since a new leader must check every ended one too.

@@ -29,6 +29,10 @@ type Config struct {
 	GetLeadership func() (term uint64, isLeading bool, changed <-chan struct{})
 	// WasDeleted reports whether that replica has a record of the run's deletion.
 	WasDeleted func(world.RunUID) bool
+	// ReadCatalog is a linearizable read of that replica. It includes the runs that are not visible.
+	ReadCatalog func(context.Context) ([]*pb.Run, []*pb.Group, error)
+	// FinishDeletion drops a run with a pending deletion.
+	FinishDeletion func(context.Context, world.RunUID) error
 	// GetLeader returns a client for the leader of shard 0.
 	GetLeader func() rpc.ArchiveServiceClient
 	Tuning
@@ -70,7 +74,7 @@ func (service *Service) Run(ctx context.Context) {
 		_, isLeading, changed := service.config.GetLeadership()
 		termCtx, endTerm := context.WithCancel(ctx)
 		if isLeading {
-			archiver := newArchiver(service.config)
+			archiver := newArchiver(service.config, time.Now().Add(-service.GetStatus().GetAge().AsDuration()))
 			service.archiver.Store(archiver)
 			go archiver.run(termCtx)
 		}
@@ -126,13 +130,11 @@ func (service *Service) GetStatus() *pb.ArchiveStatus {
 	}
 }
 
-// IsCatchingUp reports whether run has just stopped, and a working archive is about to get its last steps.
-func (service *Service) IsCatchingUp(run *pb.Run) bool {
-	status := service.GetStatus()
-	archived := status.GetRuns()[run.GetUid()]
-	return status != nil && status.GetProblem() == "" && status.GetAge().AsDuration() <= maxAge &&
-		run.GetState() != pb.RunState_RUN_STATE_RUNNING &&
-		(archived.GetState() != run.GetState() || archived.GetSteps() != run.GetSpec().GetSteps())
+// DeferDeletion makes a request to delete a run wait for the archive. It does nothing on a nil Service.
+func (service *Service) DeferDeletion(request *pb.ControlRunRequest, purges bool) {
+	if service != nil && request.GetAction() == pb.RunAction_RUN_ACTION_DELETE {
+		request.PendingDeletion = &pb.PendingDeletion{Purges: purges, RequestTime: time.Now().UnixMilli()}
+	}
 }
 
 // GetArchivedStep returns the step up to which the archive can restore run, or nil. minStep is the run's.

@@ -99,6 +99,7 @@ func (service *Service) ControlRun(ctx context.Context, request *pb.ControlRunRe
 		}
 		return coordinator.StateRequested{
 			Request: id, Run: uid, State: state, AllowsModelChange: request.GetAllowModelChange(), Condition: condition,
+			PendingDeletion: request.GetPendingDeletion(), FinishesDeletion: request.GetFinishesDeletion(),
 		}
 	})
 	return &emptypb.Empty{}, err

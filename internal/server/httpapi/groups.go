@@ -16,7 +16,9 @@ func (handler *handler) serveGroupChange(writer http.ResponseWriter, request *ht
 	if err := readJSONBody(writer, request, &body); err != nil {
 		return err
 	}
-	change := &pb.SetGroupRequest{Name: request.PathValue("group"), Budget: map[string]float64{}}
+	change := &pb.SetGroupRequest{
+		Name: request.PathValue("group"), Budget: map[string]float64{}, DeletedUsage: body.DeletedUsage,
+	}
 	if body.Weight != nil {
 		if change.Weight = *body.Weight; change.Weight == 0 {
 			return newError(api.CodeInvalidArgument, "weight must be positive, got 0")

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 
@@ -26,4 +27,15 @@ func (handler *handler) findRun(request *http.Request, name string) (*pb.Run, er
 		return nil, notFound
 	}
 	return &pb.Run{Uid: uint64(uid), Name: name}, err
+}
+
+// describeDeletion completes control for a result of findRun.
+func (handler *handler) describeDeletion(request *http.Request, run *pb.Run, control *pb.ControlRunRequest) error {
+	purges, err := parseBoolParameter(request, "purge")
+	control.FinishesDeletion = run.GetSpec() == nil
+	if purges && (handler.Archive == nil || control.FinishesDeletion) {
+		return newError(api.CodeInvalidState, "purge needs a listed run, and servers that were started with --archive")
+	}
+	handler.Archive.DeferDeletion(control, purges)
+	return err
 }

@@ -32,8 +32,8 @@ var parametersByRoute = map[string][]string{
 	"POST /v1/runs/{run}/pause":                {"at_step", "control_version", "request_id"},
 	"POST /v1/runs/{run}/resume":               {"allow_model_change", "control_version", "request_id"},
 	"POST /v1/runs/{run}/cancel":               {"control_version", "request_id"},
-	"POST /v1/runs/{run}/delete":               {"control_version", "request_id"},
 	"GET /v1/runs":                             {"group", "label"},
+	"POST /v1/runs/{run}/delete":               {"purge", "control_version", "request_id"},
 	"GET /v1/cluster/servers":                  {"known_version", "wait"},
 	"GET /metrics":                             {"runs"},
 }

@@ -71,9 +71,10 @@ func (handler *handler) newActionServer(action pb.RunAction) serveRunFunc {
 			}
 			control.Action, control.PauseStep = pb.RunAction_RUN_ACTION_SET_PAUSE_STEP, int32(step)
 		}
-		if action == pb.RunAction_RUN_ACTION_DELETE && handler.Archive.IsCatchingUp(run) {
-			return newError(api.CodeUnavailable, "the last steps of run %q are being archived; repeat the request",
-				run.GetName())
+		if action == pb.RunAction_RUN_ACTION_DELETE {
+			if err := handler.describeDeletion(request, run, control); err != nil {
+				return err
+			}
 		}
 		var err error
 		if control.AllowModelChange, err = parseBoolParameter(request, "allow_model_change"); err != nil {

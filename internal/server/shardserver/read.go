@@ -94,7 +94,7 @@ func (server *server) ListRuns(ctx context.Context, _ *emptypb.Empty) (*pb.ListR
 	return response, server.readLinearizable(ctx, catalogShard, func(local *store.Store) error {
 		runs, err := local.ListRuns()
 		response.Runs = slices.DeleteFunc(runs, func(run *pb.Run) bool { return !run.IsVisible() })
-		removeWorkerAccounts(response.GetRuns()...)
+		pb.RemoveWorkerAccounts(response.GetRuns()...)
 		return err
 	})
 }
@@ -104,18 +104,8 @@ func (server *server) GetRun(ctx context.Context, request *pb.GetRunRequest) (ru
 		run, err = local.GetRun(request.GetName())
 		return err
 	})
-	removeWorkerAccounts(run)
+	pb.RemoveWorkerAccounts(run)
 	return run, err
-}
-
-// removeWorkerAccounts removes the part of each ledger that only a coordinator needs.
-func removeWorkerAccounts(runs ...*pb.Run) {
-	for _, run := range runs {
-		if ledger := run.GetLedger(); ledger != nil {
-			ledger.WorkerIds, ledger.WorkerSessionNumbers, ledger.WorkerCalls = nil, nil, nil
-			ledger.WorkerListId, ledger.AccountSums = 0, nil
-		}
-	}
 }
 
 func (server *server) ListAgentIDs(run *pb.ShardRun, stream rpc.ShardService_ListAgentIDsServer) error {

@@ -44,3 +44,7 @@ func (root directory) ListNames(_ context.Context, directory string, maxCount in
 	}
 	return names, err
 }
+
+func (root directory) DeleteTree(_ context.Context, key string) error {
+	return os.RemoveAll(filepath.Join(string(root), key))
+}

@@ -17,6 +17,8 @@ type Bucket interface {
 	GetObject(ctx context.Context, key string) ([]byte, error)
 	// ListNames returns the first maxCount objects and directories directly under directory, in ascending order.
 	ListNames(ctx context.Context, directory string, maxCount int) ([]string, error)
+	// DeleteTree removes the object with key, and all objects under that directory. Neither need exist.
+	DeleteTree(ctx context.Context, key string) error
 }
 
 // Open checks only the URL, which is file:///PATH or s3://BUCKET/PREFIX.

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,4 +87,49 @@ func (bucket s3Bucket) ListNames(ctx context.Context, directory string, maxCount
 		}
 	}
 	return names, ctx.Err() // The iterator may end without an error.
+}
+
+func (bucket s3Bucket) DeleteTree(ctx context.Context, key string) error {
+	key = path.Join(bucket.prefix, key)
+	for isEmpty := false; !isEmpty; {
+		objects, err := bucket.listPage(ctx, key+"/")
+		isEmpty = len(objects) == 0
+		if err == nil {
+			err = bucket.deleteObjects(ctx, append(objects, minio.ObjectInfo{Key: key}))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listPage returns fewer than maxListPageSize of the objects whose keys begin with prefix.
+func (bucket s3Bucket) listPage(ctx context.Context, prefix string) (objects []minio.ObjectInfo, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	options := minio.ListObjectsOptions{Prefix: prefix, Recursive: true}
+	for object := range bucket.client.ListObjectsIter(ctx, bucket.name, options) {
+		if objects = append(objects, minio.ObjectInfo{Key: object.Key}); object.Err != nil ||
+			len(objects) == maxListPageSize-1 {
+			return objects, object.Err
+		}
+	}
+	return objects, ctx.Err()
+}
+
+func (bucket s3Bucket) deleteObjects(ctx context.Context, objects []minio.ObjectInfo) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	results, err := bucket.client.RemoveObjectsWithIter(ctx, bucket.name, slices.Values(objects),
+		minio.RemoveObjectsOptions{})
+	if err != nil {
+		return err
+	}
+	for result := range results {
+		if result.Err != nil && minio.ToErrorResponse(result.Err).Code != minio.NoSuchKey {
+			return result.Err
+		}
+	}
+	return ctx.Err()
 }

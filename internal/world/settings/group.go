@@ -32,6 +32,7 @@ func ValidateGroupRequest(request *pb.SetGroupRequest) error {
 	budget := maps.Clone(request.GetBudget())
 	maps.DeleteFunc(budget, func(_ string, amount float64) bool { return amount == 0 })
 	return cmp.Or(ValidateGroupName(request.GetName()), ValidateGroupBudget(budget),
+		validateUsageLimits("deleted_usage", request.GetDeletedUsage()),
 		CheckRange("weight", cmp.Or(request.GetWeight(), 1), minGroupWeight, maxGroupWeight))
 }
 
