@@ -118,6 +118,7 @@ type options struct {
 	holdsMoves bool
 	// hasManyWorkers makes each slot a worker, and gives each process one core.
 	hasManyWorkers bool
+	hasArchive     bool
 }
 
 // harness is a cluster with one observed run.
@@ -140,6 +141,8 @@ type harness struct {
 	hasChangedRecord bool
 	// recoveryCount counts the commands of acceptReportedLoss.
 	recoveryCount int
+	// archiveURL outlives a cluster.
+	archiveURL string
 }
 
 // startHarness returns once the workload has reached its steady state.
@@ -151,8 +154,11 @@ func startHarness(t testing.TB, selected setting, overrides options) *harness {
 	if h.lookahead > 0 {
 		h.paramChanges = modelservice.ListParamChanges()
 	}
+	if h.hasArchive {
+		h.archiveURL = "file://" + createDirectory(t)
+	}
 	h.startCluster()
-	h.startRun("")
+	h.startRun()
 	h.requireProgress()
 	return h
 }
@@ -221,21 +227,24 @@ func (h *harness) listServerFlags() (flags []string) {
 	if h.serverCount >= 5 && h.replicaCount == 3 && !h.startsOnFirstRelease {
 		flags = append(flags, "--replicas", "3")
 	}
+	if h.hasArchive {
+		flags = append(flags, "--archive", h.archiveURL)
+	}
 	if h.healingDelay != 0 {
 		flags = append(flags, "--healing-delay", h.healingDelay.String())
 	}
 	return flags
 }
 
-// startRun starts the model and the workers. It restores the run from backupPath, or submits it if that is empty.
-func (h *harness) startRun(backupPath string) {
+// startRun starts the model and the workers. It restores the run, or without restoreArguments submits it.
+func (h *harness) startRun(restoreArguments ...string) {
 	scenario := h.startModel()
 	h.StartWorkers(h.workerCount)
 	h.WaitUntilReady()
 	config := observer.Config{
 		Binary: h.getInitialBinaryPath(), GetServers: h.GetAddresses, Directory: h.directory,
 		GetActiveServers: func() []string { return cluster.ListAddresses(h.GetActiveServers()) },
-		RunID:            runID, Scenario: scenario, BackupPath: backupPath, MaxSavingPause: h.maxSavingPause,
+		RunID:            runID, Scenario: scenario, RestoreArguments: restoreArguments, MaxSavingPause: h.maxSavingPause,
 		MaxStall: maxStall, HasVariableSize: h.isBenchmark(), SlotCount: h.workerCount * h.getSlotsPerWorker(),
 	}
 	if h.limitsShardPauses {

@@ -45,7 +45,7 @@ type targetedFault struct {
 // The longest cases come first, so that they do not delay the end of the check.
 var targetedFaults = slices.Concat(
 	largeTownCases, mixedCases, backupCases, rollbackCases, budgetCases, networkCases, diskCases, standbyCases,
-	logCases)
+	logCases, archiveCases)
 
 // listPlazas returns a setting without speculation for each layout.
 func listPlazas(model modelKind, layouts ...topology) (settings []setting) {

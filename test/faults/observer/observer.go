@@ -47,8 +47,8 @@ type Config struct {
 	HasVariableSize bool
 	// SlotCount is the total over all workers. Only the check of a token budget needs it.
 	SlotCount int
-	// BackupPath, unless empty, is a backup of the scenario's run, which Start restores instead of submitting.
-	BackupPath string
+	// RestoreArguments, unless empty, name a copy of the scenario's run, which Start restores instead of submitting.
+	RestoreArguments []string
 }
 
 // Observer observes one run.
@@ -86,10 +86,16 @@ func Start(ctx context.Context, recorder *history.Recorder, config Config) (*Obs
 }
 
 func (observer *Observer) createRun(ctx context.Context) error {
-	if observer.config.BackupPath == "" {
+	if len(observer.config.RestoreArguments) == 0 {
 		return observer.SubmitScenario(ctx)
 	}
-	return observer.RunCommand(ctx, "restore", observer.config.BackupPath)
+	return observer.RunCommand(ctx, append([]string{"restore"}, observer.config.RestoreArguments...)...)
+}
+
+// StopReaders returns once no read is in progress.
+func (observer *Observer) StopReaders() {
+	observer.stopReaders()
+	observer.readers.Wait()
 }
 
 // SubmitScenario submits the run, or its changed scenario.
@@ -147,8 +153,7 @@ func (observer *Observer) Check(ctx context.Context, maxDuplicateCount int) (*hi
 	}
 	err := observer.WaitForStep(lastStep)
 	end := observer.recorder.GetTime()
-	observer.stopReaders()
-	observer.readers.Wait()
+	observer.StopReaders()
 
 	if config.HasVariableSize {
 		start = time.Now()
