@@ -80,3 +80,16 @@ buffers while the servers still have minutes of work. Sending status 200 early w
 At first every client got these responses. Python's `urllib` then failed with `HTTP Error 102`, so they now need `Prefer: processing`.
 
 In single trials, a restore survived a frozen coordinator (10 s in all), and a backup the `kill -9` of its server.
+
+## Failovers
+
+The rule above restarted a backup at most failovers of a running town, since the lineages cannot tell those from a rollback.
+
+| Option | Outcome |
+| --- | --- |
+| Buffer the steps above `min_step`, and repeat only those | Not built. With 10 KB records, 64 steps of 20,000 agents are 12 GB. |
+| Read those steps last, under a new history id | Not built. With one slow agent they are the whole backup. |
+| **Keep hashes, and read the steps above the branch again** | 8 bytes for each record above `min_step` and each input. Nothing is sent twice. |
+
+The backup still starts again if the server that sends it fails. To continue elsewhere, the new server would have to rebuild the cut's state from
+the first step, and the client to join two files. The archive has no such limit.

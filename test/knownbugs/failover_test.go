@@ -5,7 +5,6 @@ package knownbugs
 import (
 	"bufio"
 	"fmt"
-	"io"
 	"net/http"
 	"regexp"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/storage/backupfile"
 	"outstep/test/faults/cluster"
 	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/longtest"
@@ -57,8 +57,8 @@ func TestBackupContinuesThroughAFailover(t *testing.T) {
 	cluster.Kill(leader)
 	close(release)
 	c.waitForSavedSteps("town", 2*stepCount+1)
-	_, err := io.Copy(io.Discard, response.Body)
-	require.NoError(knownbug.ExpectFailure(t), err)
+	_, err := backupfile.CheckFile(response.Body)
+	require.NoError(t, err)
 }
 
 func TestFirstFollowsOfALaggardRestartsNoCoordinator(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -87,13 +88,25 @@ func (source *memorySource) ScanStoredRecords(
 	for _, record := range source.records {
 		err = cmp.Or(err, visit(&record, world.AppendRecord(nil, &record)))
 	}
-	source.afterScan(source)
+	if change := source.afterScan; change != nil {
+		source.afterScan = nil
+		change(source)
+	}
 	return err
+}
+
+// replaceRecord changes the last record of step, as a rollback would.
+func (source *memorySource) replaceRecord(step int) {
+	source.records[min(3*step+2, 6)].Latency += time.Second
 }
 
 func TestABackupFailsIfTheHistoryMayHaveChanged(t *testing.T) {
 	addGeneration := func(generation *pb.Generation) func(*memorySource) {
-		return func(source *memorySource) { source.lineage = append(source.lineage, generation) }
+		return func(source *memorySource) {
+			if source.lineage = append(source.lineage, generation); generation.GetHasRecords() {
+				source.replaceRecord(min(int(generation.GetMinStep())+1, 2))
+			}
+		}
 	}
 	for name, testCase := range map[string]struct {
 		change   func(*memorySource)
@@ -106,8 +119,16 @@ func TestABackupFailsIfTheHistoryMayHaveChanged(t *testing.T) {
 
 		"among the steps": {addGeneration(&pb.Generation{Id: 3, HasRecords: true, MinStep: 1}), codes.Unavailable},
 		"above the steps": {addGeneration(&pb.Generation{Id: 3, HasRecords: true, MinStep: 2}), codes.OK},
-		"rewound":         {func(source *memorySource) { source.run.RewindGeneration = 3 }, codes.Unavailable},
-		"resubmitted":     {func(source *memorySource) { source.run.Uid++ }, codes.NotFound},
+		"failover": {func(source *memorySource) {
+			source.lineage = append(source.lineage, &pb.Generation{Id: 3, HasRecords: true})
+			source.records = slices.Insert(source.records, 6, newRecord(0, 2, world.Position{}))
+		}, codes.OK},
+		"lost step": {func(source *memorySource) {
+			source.lineage = append(source.lineage, &pb.Generation{Id: 3, HasRecords: true, MinStep: 1})
+			source.records = source.records[:6]
+		}, codes.Unavailable},
+		"rewound":     {func(source *memorySource) { source.run.RewindGeneration = 3 }, codes.Unavailable},
+		"resubmitted": {func(source *memorySource) { source.run.Uid++ }, codes.NotFound},
 	} {
 		t.Run(name, func(t *testing.T) {
 			source := newMemorySource()
@@ -119,6 +140,34 @@ func TestABackupFailsIfTheHistoryMayHaveChanged(t *testing.T) {
 			require.Equal(t, err == nil, checkErr == nil, checkErr)
 		})
 	}
+}
+
+// interruptedSource fails each scan after two further records.
+type interruptedSource struct {
+	*memorySource
+	limit int
+}
+
+func (source *interruptedSource) ScanStoredRecords(
+	_ context.Context, _ *pb.Run, _, _ world.Step, visit func(*world.Record, []byte) error,
+) error {
+	source.limit += 2
+	for index, record := range source.records {
+		if index == source.limit {
+			return status.Error(codes.Unavailable, "the replica has failed")
+		} else if err := visit(&record, world.AppendRecord(nil, &record)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestABackupContinuesAnInterruptedScan(t *testing.T) {
+	var expected, actual bytes.Buffer
+	source := newMemorySource()
+	require.NoError(t, WriteRun(t.Context(), source, source.run, &expected))
+	require.NoError(t, WriteRun(t.Context(), &interruptedSource{memorySource: source}, source.run, &actual))
+	require.Equal(t, expected.Bytes(), actual.Bytes())
 }
 
 type divergedSource struct{ *memorySource }

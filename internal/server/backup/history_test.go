@@ -25,6 +25,7 @@ func TestABackupFailsIfItsStepsMayHaveBeenSavedAgainOrTheModelChanged(t *testing
 	reopenShard := func(listed ...*pb.Reopening) func(*memorySource) {
 		return func(source *memorySource) {
 			source.lineage[1].ReopeningNumber, source.lineage[1].Reopenings = 1, listed
+			source.replaceRecord(2)
 		}
 	}
 	changeModel := func(source *memorySource) { source.run.ModelChanges = []*pb.ModelChange{{MinStep: 4}} }

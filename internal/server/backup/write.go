@@ -21,7 +21,7 @@ import (
 const idsPerBlock = backupfile.TargetBlockBytes / world.MaxIDBytes
 
 var errHistoryChanged = status.Error(codes.Unavailable,
-	"the run was rewound, extended, given its first input, or continued under another model or leader "+
+	"the run was rewound, rolled back, extended, given its first input, or continued under another model "+
 		"during the backup")
 
 // Source is the part of query.Cluster that a backup reads.
@@ -76,15 +76,16 @@ func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer)
 			return err
 		}
 	}
+	tracked := &trackedSource{Source: source, minStep: world.Step(progress.GetMinStep())}
 	if run.GetSpec().HasBirths() {
-		err = writePopulation(ctx, source, header, progress, ids, file)
+		err = writePopulation(ctx, tracked, header, progress, ids, file)
 	} else {
-		err = writeFixedPopulation(ctx, source, header, progress, ids, file)
+		err = writeFixedPopulation(ctx, tracked, header, progress, ids, file)
 	}
 	if err != nil {
 		return err
 	}
-	trailer, err := buildTrailer(ctx, source, run, shards)
+	trailer, err := buildTrailer(ctx, tracked, run, shards)
 	if err != nil {
 		return err
 	}
@@ -156,73 +157,47 @@ func writeRecords(
 
 // buildTrailer reads the run again, and fails unless the records that were read meanwhile belong to one history.
 func buildTrailer(
-	ctx context.Context, source Source, earlierRun *pb.Run, earlierShards []*pb.Progress,
+	ctx context.Context, source *trackedSource, earlierRun *pb.Run, earlierShards []*pb.Progress,
 ) (*pb.BackupTrailer, error) {
-	run, err := source.GetRun(ctx, earlierRun.GetName())
-	if err != nil {
-		return nil, err
+	earlier, wasRunning := pb.SumProgress(earlierShards), earlierRun.GetState() == pb.RunState_RUN_STATE_RUNNING
+	for range maxAttemptCount {
+		run, err := readSameRun(ctx, source, earlierRun)
+		if err != nil {
+			return nil, err
+		}
+		shards, err := readShards(ctx, source, run)
+		if err != nil {
+			return nil, err
+		}
+		wasRunning = wasRunning || run.GetState() == pb.RunState_RUN_STATE_RUNNING
+		branchStep, isContinued := findBranchStep(earlierShards, shards, wasRunning)
+		if !isContinued || mayLackInputs(earlier, pb.SumProgress(shards)) {
+			break
+		}
+		if branchStep >= world.Step(earlier.GetMaxStep()) {
+			return &pb.BackupTrailer{Run: redactRun(run), Progress: pb.SumProgress(shards)}, nil
+		}
+		if err := source.compareAbove(ctx, run, branchStep); err != nil {
+			return nil, err
+		}
+		earlierShards = shards
 	}
-	if run.GetUid() != earlierRun.GetUid() {
+	return nil, errHistoryChanged
+}
+
+// readSameRun fails if the run has changed in a way that a backup cannot describe.
+func readSameRun(ctx context.Context, source Source, earlier *pb.Run) (*pb.Run, error) {
+	switch run, err := source.GetRun(ctx, earlier.GetName()); {
+	case err != nil:
+		return nil, err
+	case run.GetUid() != earlier.GetUid():
 		return nil, status.Errorf(codes.NotFound, "run %q was deleted during the backup", run.GetName())
-	}
-	shards, err := readShards(ctx, source, run)
-	if err != nil {
-		return nil, err
-	}
-	if run.GetRewindGeneration() != earlierRun.GetRewindGeneration() || mayHaveForked(earlierShards, shards) ||
-		run.GetSpec().GetSteps() != earlierRun.GetSpec().GetSteps() ||
-		run.GetSpec().GetRules() != earlierRun.GetSpec().GetRules() ||
-		len(run.ListAnswerChanges()) != len(earlierRun.ListAnswerChanges()) {
+	case run.GetRewindGeneration() != earlier.GetRewindGeneration(),
+		run.GetSpec().GetSteps() != earlier.GetSpec().GetSteps(),
+		run.GetSpec().GetRules() != earlier.GetSpec().GetRules(),
+		len(run.ListAnswerChanges()) != len(earlier.ListAnswerChanges()):
 		return nil, errHistoryChanged
+	default:
+		return run, nil
 	}
-	wasRunning := slices.Contains([]pb.RunState{earlierRun.GetState(), run.GetState()}, pb.RunState_RUN_STATE_RUNNING)
-	if mayHaveForkedAtReopening(earlierShards, shards, wasRunning) ||
-		mayLackInputs(pb.SumProgress(earlierShards), pb.SumProgress(shards)) {
-		return nil, errHistoryChanged
-	}
-	return &pb.BackupTrailer{Run: redactRun(run), Progress: pb.SumProgress(shards)}, nil
-}
-
-// mayHaveForkedAtReopening is mayHaveForked within one generation. A shard is reopened even if it has lost steps that
-// the coordinator had not seen yet. All of those are above the reopening's min_step.
-func mayHaveForkedAtReopening(earlierShards, laterShards []*pb.Progress, wasRunning bool) bool {
-	lastReadStep := pb.SumProgress(earlierShards).GetMaxStep()
-	for shard, later := range laterShards {
-		earlier := earlierShards[shard]
-		mayHaveSaved, number := wasRunning || later.GetSavedSteps() != earlier.GetSavedSteps(), earlier.ReopeningNumber
-		for _, generation := range later.GetLineage().GetGenerations() {
-			isReopened := generation.GetId() == earlier.GetGeneration() && generation.GetReopeningNumber() != number
-			if isReopened && mayHaveSaved && generation.FindReopeningAfter(shard, number).GetMinStep() < lastReadStep {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// mayHaveForked reports whether a key that was read can have had records of two generations between the two readings.
-// It has not if each shard's lineage still has its earlier generation, and each generation that began meanwhile has
-// saved no record, or began above all those keys.
-func mayHaveForked(earlierShards, laterShards []*pb.Progress) bool {
-	lastReadStep := pb.SumProgress(earlierShards).GetMaxStep()
-	isKnown := map[uint64]bool{}
-	for _, shard := range earlierShards {
-		for _, generation := range shard.GetLineage().GetGenerations() {
-			isKnown[generation.GetId()] = true
-		}
-	}
-	for index, shard := range laterShards {
-		earlierID := earlierShards[index].GetGeneration()
-		hasEarlier := earlierID == 0
-		for _, generation := range shard.GetLineage().GetGenerations() {
-			if generation.GetHasRecords() && !isKnown[generation.GetId()] && generation.GetMinStep() < lastReadStep {
-				return true
-			}
-			hasEarlier = hasEarlier || generation.GetId() == earlierID
-		}
-		if !hasEarlier {
-			return true
-		}
-	}
-	return false
 }
