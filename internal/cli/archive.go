@@ -35,6 +35,8 @@ const (
 type archiveFlag struct {
 	url    string
 	bucket objectstore.Bucket
+	// prefersLatest is the value of --latest.
+	prefersLatest bool
 }
 
 func (flag *archiveFlag) register(command *cobra.Command, usage string) {
@@ -63,15 +65,11 @@ func (flags *connectionFlags) registerArchive(command *cobra.Command) {
 func (flags *connectionFlags) useArchivedRun(
 	ctx context.Context, id string, use func(context.Context, connection) error,
 ) error {
-	catalog, err := archive.ReadCatalog(ctx, flags.archive.bucket)
+	runs, err := selectArchivedRuns(ctx, flags.archive, []string{id})
 	if err != nil {
 		return err
 	}
-	run, err := catalog.FindRun(id)
-	if err != nil {
-		return err
-	}
-	temporary := *flags
+	run, temporary := runs[0], *flags
 	temporary.createsDirectory = true
 	if temporary.dataDirectory, err = os.MkdirTemp("", "outstep-archive-"); err != nil {
 		return err
@@ -127,8 +125,10 @@ func selectArchivedRuns(ctx context.Context, flag archiveFlag, ids []string) (ru
 	if err != nil {
 		return nil, err
 	}
+	var catalogErr error
 	if len(ids) == 0 {
-		return slices.DeleteFunc(catalog.Runs, func(run *archive.Run) bool { return run.IsDeleted }), catalog.Err
+		runs = slices.DeleteFunc(catalog.Runs, func(run *archive.Run) bool { return run.IsDeleted })
+		catalogErr = catalog.Err
 	}
 	for _, id := range ids {
 		run, err := catalog.FindRun(id)
@@ -137,7 +137,12 @@ func selectArchivedRuns(ctx context.Context, flag archiveFlag, ids []string) (ru
 		}
 		runs = append(runs, run)
 	}
-	return runs, nil
+	for index := 0; index < len(runs) && !flag.prefersLatest; index++ {
+		if runs[index], err = runs[index].SelectLongestHistory(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return runs, catalogErr
 }
 
 // restoreArchivedRuns continues with the other runs after one has failed.

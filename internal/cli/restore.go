@@ -40,6 +40,8 @@ The run keeps its id, which must be unused. An unfinished run is restored as pau
 	isCheck := command.Flags().Bool("check", false, "only check that the backup is complete, intact and consistent")
 	var archive archiveFlag
 	archive.register(command, "restore the newest run with the id ID from the archive at `URL`")
+	command.Flags().BoolVar(&archive.prefersLatest, "latest", false,
+		"with --archive, take the history after a rollback of the cluster, even if the one before has more steps")
 	restoresAll := command.Flags().Bool("all", false, "with --archive, restore every run that was not deleted")
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		if *restoresAll && (archive.bucket == nil || len(arguments) > 0) {

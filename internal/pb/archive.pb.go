@@ -50,6 +50,8 @@ type ArchiveManifest struct {
 	CreationTime int64 `protobuf:"varint,10,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"`
 	// A chained hash of all archived inputs.
 	InputsDigest uint64 `protobuf:"fixed64,11,opt,name=inputs_digest,json=inputsDigest,proto3" json:"inputs_digest,omitempty"`
+	// Set if the cluster has lost archived steps in a rollback, until it has as many again or is rewound.
+	LongerHistory *LongerHistory `protobuf:"bytes,141,opt,name=longer_history,json=longerHistory,proto3" json:"longer_history,omitempty"`
 	// The objects that this increment adds, in order. Only one without a parent has the first three kinds.
 	IdKeys          []string           `protobuf:"bytes,12,rep,name=id_keys,json=idKeys,proto3" json:"id_keys,omitempty"`
 	InheritedIdKeys []string           `protobuf:"bytes,13,rep,name=inherited_id_keys,json=inheritedIdKeys,proto3" json:"inherited_id_keys,omitempty"`
@@ -181,6 +183,13 @@ func (x *ArchiveManifest) GetInputsDigest() uint64 {
 	return 0
 }
 
+func (x *ArchiveManifest) GetLongerHistory() *LongerHistory {
+	if x != nil {
+		return x.LongerHistory
+	}
+	return nil
+}
+
 func (x *ArchiveManifest) GetIdKeys() []string {
 	if x != nil {
 		return x.IdKeys
@@ -216,6 +225,59 @@ func (x *ArchiveManifest) GetRecords() []*ArchivedRecords {
 	return nil
 }
 
+// LongerHistory names the head of another branch of the chain.
+type LongerHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ManifestKey   string                 `protobuf:"bytes,1,opt,name=manifest_key,json=manifestKey,proto3" json:"manifest_key,omitempty"`
+	MinStep       int32                  `protobuf:"varint,2,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongerHistory) Reset() {
+	*x = LongerHistory{}
+	mi := &file_outstep_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongerHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongerHistory) ProtoMessage() {}
+
+func (x *LongerHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongerHistory.ProtoReflect.Descriptor instead.
+func (*LongerHistory) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LongerHistory) GetManifestKey() string {
+	if x != nil {
+		return x.ManifestKey
+	}
+	return ""
+}
+
+func (x *LongerHistory) GetMinStep() int32 {
+	if x != nil {
+		return x.MinStep
+	}
+	return 0
+}
+
 // ArchivedRecords is an object whose records are ordered by step and then agent.
 type ArchivedRecords struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -230,7 +292,7 @@ type ArchivedRecords struct {
 
 func (x *ArchivedRecords) Reset() {
 	*x = ArchivedRecords{}
-	mi := &file_outstep_v1_archive_proto_msgTypes[1]
+	mi := &file_outstep_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +304,7 @@ func (x *ArchivedRecords) String() string {
 func (*ArchivedRecords) ProtoMessage() {}
 
 func (x *ArchivedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_archive_proto_msgTypes[1]
+	mi := &file_outstep_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +317,7 @@ func (x *ArchivedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRecords.ProtoReflect.Descriptor instead.
 func (*ArchivedRecords) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ArchivedRecords) GetKey() string {
@@ -300,7 +362,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_outstep_v1_archive_proto_msgTypes[2]
+	mi := &file_outstep_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +374,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_archive_proto_msgTypes[2]
+	mi := &file_outstep_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +387,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveStatus) GetProblem() string {
@@ -361,7 +423,7 @@ type ArchivedStep struct {
 
 func (x *ArchivedStep) Reset() {
 	*x = ArchivedStep{}
-	mi := &file_outstep_v1_archive_proto_msgTypes[3]
+	mi := &file_outstep_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +435,7 @@ func (x *ArchivedStep) String() string {
 func (*ArchivedStep) ProtoMessage() {}
 
 func (x *ArchivedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_archive_proto_msgTypes[3]
+	mi := &file_outstep_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +448,7 @@ func (x *ArchivedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedStep.ProtoReflect.Descriptor instead.
 func (*ArchivedStep) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchivedStep) GetStep() int32 {
@@ -415,7 +477,7 @@ var File_outstep_v1_archive_proto protoreflect.FileDescriptor
 const file_outstep_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/archive.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xa7\x05\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xea\x05\n" +
 	"\x0fArchiveManifest\x12\x1d\n" +
 	"\n" +
 	"parent_key\x18\x01 \x01(\tR\tparentKey\x12#\n" +
@@ -431,13 +493,17 @@ const file_outstep_v1_archive_proto_rawDesc = "" +
 	"\x0eis_catching_up\x18\t \x01(\bR\fisCatchingUp\x12#\n" +
 	"\rcreation_time\x18\n" +
 	" \x01(\x03R\fcreationTime\x12#\n" +
-	"\rinputs_digest\x18\v \x01(\x06R\finputsDigest\x12\x17\n" +
+	"\rinputs_digest\x18\v \x01(\x06R\finputsDigest\x12A\n" +
+	"\x0elonger_history\x18\x8d\x01 \x01(\v2\x19.outstep.v1.LongerHistoryR\rlongerHistory\x12\x17\n" +
 	"\aid_keys\x18\f \x03(\tR\x06idKeys\x12*\n" +
 	"\x11inherited_id_keys\x18\r \x03(\tR\x0finheritedIdKeys\x12!\n" +
 	"\fmessage_keys\x18\x0e \x03(\tR\vmessageKeys\x12\x1d\n" +
 	"\n" +
 	"input_keys\x18\x0f \x03(\tR\tinputKeys\x125\n" +
-	"\arecords\x18\x10 \x03(\v2\x1b.outstep.v1.ArchivedRecordsR\arecords\"\x80\x01\n" +
+	"\arecords\x18\x10 \x03(\v2\x1b.outstep.v1.ArchivedRecordsR\arecords\"M\n" +
+	"\rLongerHistory\x12!\n" +
+	"\fmanifest_key\x18\x01 \x01(\tR\vmanifestKey\x12\x19\n" +
+	"\bmin_step\x18\x02 \x01(\x05R\aminStep\"\x80\x01\n" +
 	"\x0fArchivedRecords\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -470,29 +536,31 @@ func file_outstep_v1_archive_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_archive_proto_rawDescData
 }
 
-var file_outstep_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_outstep_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_outstep_v1_archive_proto_goTypes = []any{
 	(*ArchiveManifest)(nil),     // 0: outstep.v1.ArchiveManifest
-	(*ArchivedRecords)(nil),     // 1: outstep.v1.ArchivedRecords
-	(*ArchiveStatus)(nil),       // 2: outstep.v1.ArchiveStatus
-	(*ArchivedStep)(nil),        // 3: outstep.v1.ArchivedStep
-	nil,                         // 4: outstep.v1.ArchiveStatus.RunsEntry
-	(*Run)(nil),                 // 5: outstep.v1.Run
-	(*Progress)(nil),            // 6: outstep.v1.Progress
-	(*durationpb.Duration)(nil), // 7: google.protobuf.Duration
+	(*LongerHistory)(nil),       // 1: outstep.v1.LongerHistory
+	(*ArchivedRecords)(nil),     // 2: outstep.v1.ArchivedRecords
+	(*ArchiveStatus)(nil),       // 3: outstep.v1.ArchiveStatus
+	(*ArchivedStep)(nil),        // 4: outstep.v1.ArchivedStep
+	nil,                         // 5: outstep.v1.ArchiveStatus.RunsEntry
+	(*Run)(nil),                 // 6: outstep.v1.Run
+	(*Progress)(nil),            // 7: outstep.v1.Progress
+	(*durationpb.Duration)(nil), // 8: google.protobuf.Duration
 }
 var file_outstep_v1_archive_proto_depIdxs = []int32{
-	5, // 0: outstep.v1.ArchiveManifest.run:type_name -> outstep.v1.Run
-	6, // 1: outstep.v1.ArchiveManifest.progress:type_name -> outstep.v1.Progress
-	1, // 2: outstep.v1.ArchiveManifest.records:type_name -> outstep.v1.ArchivedRecords
-	7, // 3: outstep.v1.ArchiveStatus.age:type_name -> google.protobuf.Duration
-	4, // 4: outstep.v1.ArchiveStatus.runs:type_name -> outstep.v1.ArchiveStatus.RunsEntry
-	3, // 5: outstep.v1.ArchiveStatus.RunsEntry.value:type_name -> outstep.v1.ArchivedStep
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 0: outstep.v1.ArchiveManifest.run:type_name -> outstep.v1.Run
+	7, // 1: outstep.v1.ArchiveManifest.progress:type_name -> outstep.v1.Progress
+	1, // 2: outstep.v1.ArchiveManifest.longer_history:type_name -> outstep.v1.LongerHistory
+	2, // 3: outstep.v1.ArchiveManifest.records:type_name -> outstep.v1.ArchivedRecords
+	8, // 4: outstep.v1.ArchiveStatus.age:type_name -> google.protobuf.Duration
+	5, // 5: outstep.v1.ArchiveStatus.runs:type_name -> outstep.v1.ArchiveStatus.RunsEntry
+	4, // 6: outstep.v1.ArchiveStatus.RunsEntry.value:type_name -> outstep.v1.ArchivedStep
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_archive_proto_init() }
@@ -508,7 +576,7 @@ func file_outstep_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_archive_proto_rawDesc), len(file_outstep_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

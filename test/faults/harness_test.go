@@ -244,8 +244,9 @@ func (h *harness) startRun(restoreArguments ...string) {
 	config := observer.Config{
 		Binary: h.getInitialBinaryPath(), GetServers: h.GetAddresses, Directory: h.directory,
 		GetActiveServers: func() []string { return cluster.ListAddresses(h.GetActiveServers()) },
-		RunID:            runID, Scenario: scenario, RestoreArguments: restoreArguments, MaxSavingPause: h.maxSavingPause,
-		MaxStall: maxStall, HasVariableSize: h.isBenchmark(), SlotCount: h.workerCount * h.getSlotsPerWorker(),
+		RunID:            runID, Scenario: scenario, RestoreArguments: restoreArguments,
+		MaxSavingPause: h.maxSavingPause,
+		MaxStall:       maxStall, HasVariableSize: h.isBenchmark(), SlotCount: h.workerCount * h.getSlotsPerWorker(),
 	}
 	if h.limitsShardPauses {
 		config.ShardCount = h.shardCount

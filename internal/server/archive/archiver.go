@@ -213,7 +213,7 @@ func (archiver *archiver) getStatus() *pb.ArchiveStatus {
 		age, lateErr = groupAge, errors.New("the groups are still being copied")
 	}
 	for uid, state := range archiver.runs {
-		status.Runs[uid] = state.describeChain()
+		status.Runs[uid], status.Problem = state.describeChain(), max(status.Problem, state.describeRollback())
 		if _, isBucketError := errors.AsType[bucketError](state.err); isBucketError {
 			bucketErr = state.err
 		}

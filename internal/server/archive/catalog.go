@@ -29,6 +29,19 @@ type Run struct {
 // GetProgress returns the run's totals. Its MinStep is the last step that all agents have in the archive.
 func (run *Run) GetProgress() *pb.Progress { return run.head.GetProgress() }
 
+// SelectLongestHistory returns the run as it was before a rollback of its cluster if it then had more steps, and else
+// run itself.
+func (run *Run) SelectLongestHistory(ctx context.Context) (_ *Run, err error) {
+	key, longest := run.head.GetLongerHistory().GetManifestKey(), *run
+	if key == "" {
+		return run, nil
+	}
+	if longest.head, err = run.layout.getManifest(ctx, key); err == nil {
+		longest.Entry, err = run.layout.getRun(ctx, longest.head)
+	}
+	return &longest, err
+}
+
 // Catalog lists the runs of an archive.
 type Catalog struct {
 	// Runs has the newest run of each name, in the order of the names.

@@ -110,6 +110,7 @@ func (increment *increment) extendChain(ctx context.Context, previous *chain) (_
 	if err := increment.cluster.ConfirmHistoryID(ctx, increment.run, id); err != nil {
 		return nil, err
 	}
+	increment.next.LongerHistory = increment.findLongerHistory(head, parent)
 	// With the time in its sequence number, the late manifest of a former leader does not hide its successor's.
 	extended := &chain{run: run, clocks: clocks, sequence: max(previous.sequence+1, startTime)}
 	extended.head, err = increment.commitManifest(ctx, extended.sequence)

@@ -444,3 +444,36 @@ func TestCatalog_PrefersAnOriginalUntilItsRestoredCopyHasCaughtUp(t *testing.T) 
 	unreadable.Entry = nil
 	require.Empty(t, selectNewestRuns([]*Run{unreadable, original}))
 }
+
+func TestRollback_LeavesTheLongerHistoryReadableUntilItIsOvertakenOrRewound(t *testing.T) {
+	for _, isRewound := range []bool{false, true} {
+		model := newModelArchive(3)
+		readLongest := func() *history {
+			require.NoError(t, model.writeIncrement(t, 1<<20))
+			catalog, err := ReadCatalog(t.Context(), model.bucket)
+			require.NoError(t, err)
+			run, err := catalog.Runs[0].SelectLongestHistory(t.Context())
+			require.NoError(t, err)
+			longest, err := readHistory(t, run)
+			require.NoError(t, err)
+			return longest
+		}
+		for model.getProgress().GetMinStep() < 100 {
+			model.advance()
+		}
+		expected, step := readLongest(), model.getProgress().GetMinStep()
+		for model.getProgress().GetMinStep() > 20 {
+			model.discardSteps(0)
+			require.Equal(t, expected, readLongest())
+		}
+		if isRewound {
+			model.discardSteps(0)
+			model.run.RewindGeneration = 1
+		}
+		for !isRewound && model.getProgress().GetMinStep() < step {
+			require.Equal(t, expected, readLongest())
+			model.advance()
+		}
+		require.Equal(t, model.getHistory(), readLongest())
+	}
+}

@@ -105,6 +105,24 @@ func (increment *increment) findParent(ctx context.Context, candidate *manifest)
 	return nil, nil
 }
 
+// findLongerHistory keeps the steps that a rollback has cost within a reader's reach, since the archive may now have
+// their only copy. A rewind discards steps on purpose.
+func (increment *increment) findLongerHistory(head, parent *manifest) *pb.LongerHistory {
+	if head == nil {
+		return nil
+	}
+	longer, generation := head.GetLongerHistory(), increment.run.GetRewindGeneration()
+	if step := int32(head.getMinStep()); step > longer.GetMinStep() {
+		longer = &pb.LongerHistory{ManifestKey: head.key, MinStep: step}
+	}
+	isRewound := generation != 0 && generation != head.GetRun().GetRewindGeneration() &&
+		(parent == nil || generation != parent.GetRun().GetRewindGeneration())
+	if isRewound || longer.GetMinStep() <= increment.next.GetProgress().GetMinStep() {
+		return nil
+	}
+	return longer
+}
+
 func addInputDigest(digest uint64, input *pb.ExternalInput) uint64 {
 	// Only invalid UTF-8 fails, which the store would have refused.
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(

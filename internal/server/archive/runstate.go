@@ -73,6 +73,17 @@ func (state *runState) describeDelay() error {
 	return fmt.Errorf("run %q: %w", state.entry.GetName(), cause)
 }
 
+// describeRollback returns "" unless the run would compute steps again that the archive has.
+func (state *runState) describeRollback() string {
+	if state.chain == nil || state.chain.head == nil || state.chain.head.GetLongerHistory() == nil ||
+		state.deletion != nil || !state.entry.IsActive() {
+		return ""
+	}
+	return fmt.Sprintf("run %q has lost steps in a rollback, but the archive has those up to %d; "+
+		"to keep them, delete the run and restore it from the archive",
+		state.entry.GetName(), state.chain.head.GetLongerHistory().GetMinStep())
+}
+
 func (state *runState) describeChain() *pb.ArchivedStep {
 	if state.chain == nil {
 		return &pb.ArchivedStep{IsLoading: true}

@@ -195,7 +195,7 @@ func (s *scenario) checkCompleteArchive() {
 	require.NoError(s.t, err)
 	require.Len(s.t, groups, len(s.groups), "stale group")
 	require.Empty(s.t, s.bucket.overwrittenKeys)
-	require.Empty(s.t, s.services[0].GetStatus().GetProblem())
+	require.Regexp(s.t, "^$|in a rollback", s.services[0].GetStatus().GetProblem())
 }
 
 func TestService_KeepsItsPromisesThroughFailoversAndBucketFaults(t *testing.T) {
