@@ -20,7 +20,7 @@ var archiveTuning = server.Tuning{Archive: archive.Tuning{Interval: time.Second}
 
 var archiveCases = []targetedFault{{
 	fault{"loss_of_all_servers_with_an_archive", loseAllServers,
-		options{hasArchive: true, tuning: archiveTuning, hasIdlePeriods: true, lookahead: 4}},
+		options{hasArchive: true, tuning: archiveTuning}},
 	listPlazas(cachingModel, threeOnThree),
 }}
 
