@@ -112,8 +112,8 @@ func isInstant(seconds, meanSeconds float64) bool {
 // ObserveEnd implements Controller.
 func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 	window, throttle, mean := &controller.window, &controller.throttle, &controller.meanSeconds
-	seconds := convertToSeconds(now - end.StartTime)
-	if !end.IsStartTimeKnown && throttle.isPacing() { // Little's law gives the latency of an adopted call.
+	seconds := convertToSeconds(max(now-end.StartTime, end.ModelLatency)) // A late report postpones a start time too.
+	if !end.IsStartTimeKnown && throttle.isPacing() {                     // Little's law gives the latency of an adopted call.
 		seconds = max(seconds, float64(end.RunningCount)/throttle.rate)
 	}
 	controller.hasMeasurements = true
@@ -154,7 +154,7 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		}
 		if end.IsStartTimeKnown && controller.fixedCount == 0 {
 			controller.batch.observeSuccess(now, &end, seconds, window.hasQueue && window.isSaturated)
-			window.followProbe(controller.batch.isProbing, seconds, end.RunningCount)
+			window.followProbe(controller.batch.isProbing, seconds-end.getOwnDelay(seconds), end.RunningCount)
 		}
 	case end.HasTimedOut:
 		isHung := window.isHung(&end, mean.Value)

@@ -118,12 +118,13 @@ func (limit *batchLimit) observeCache(end *End, hasQueue bool) {
 	if limit.evidenceCount = max(0, limit.evidenceCount-1.0/batchMemory); hasCache {
 		limit.evidenceCount = min(limit.evidenceCount+1, float64(end.RunningCount))
 	}
+	// Among hundreds of runs, a few find a cache by chance. They neither start the limit nor keep it.
+	hasCache = hasCache && limit.evidenceCount*batchMemory*batchRoundSize >= float64(end.RunningCount)
 	switch {
-	case limit.window == 0 && limit.evidenceCount*batchMemory*batchRoundSize < float64(end.RunningCount):
-		// Among hundreds of runs, a few find a cache by chance.
+	case limit.window == 0 && !hasCache:
 	case limit.window == 0 && end.ExcludesEviction && end.RunningCount < InitialWindow:
 		// Probes would gain nothing, and would cost a small town a large part of its run.
-	case hasCache && limit.window == 0:
+	case limit.window == 0:
 		limit.window = max(InitialWindow, float64(end.RunningCount))
 		limit.recent.evictedShare = numeric.RunningMean{Value: highEvictedShare, SampleCount: batchMemory}
 	case hasCache:

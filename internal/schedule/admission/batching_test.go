@@ -20,3 +20,16 @@ func TestOnlyALargeShareOfCallsThatRelyOnACacheLimitsABusyEndpoint(t *testing.T)
 		assert.Equal(t, isLimitExpected, isLimited, "interval=%d", interval)
 	}
 }
+
+func TestAFewCallsThatRelyOnACacheDoNotKeepTheLimitOfABusyEndpoint(t *testing.T) {
+	const runningCount = 16_000
+	limit := newBatchLimit()
+	for range runningCount {
+		limit.observeCache(&End{RunningCount: runningCount, HasPrefixCache: true}, false)
+	}
+	assert.EqualValues(t, runningCount, limit.getWindow())
+	for index := range 2 * batchMemory * runningCount {
+		limit.observeCache(&End{RunningCount: runningCount, HasPrefixCache: index%100 == 0}, false)
+	}
+	assert.True(t, math.IsInf(limit.getWindow(), 1))
+}

@@ -127,7 +127,8 @@ func (service *service) endCall(ended *call, report *pb.CallReport) {
 	service.controller.ObserveEnd(service.now, End{
 		Snapshot: ended.snapshot, StartTime: ended.startTime, IsStartTimeKnown: true, RunningCount: service.openCount,
 		Timeout: service.timeout, Outcome: report.Outcome, RetryAfter: report.RetryAfter.AsDuration(),
-		HasTimedOut: hasFailed && service.now-ended.startTime >= service.timeout,
+		HasTimedOut:  hasFailed && service.now-ended.startTime >= service.timeout,
+		ModelLatency: report.GetModelLatency(),
 	})
 	ended.isOpen = false
 	service.openCount--

@@ -21,6 +21,8 @@ const (
 	chanceCount = 3
 	// Fast responses raise the window slowly, until trustedResponseCount show that they are the true latency.
 	fastResponsesPerCall, trustedResponseCount = 128, 1 << 16
+	// A latency includes a round trip of up to maxRoundTripSeconds, so that the jitter of a fast model is no queue.
+	maxRoundTripSeconds = 0.01
 )
 
 // window bounds the concurrent calls of one endpoint, so that they keep it busy but neither time out nor wait long.
@@ -32,6 +34,9 @@ const (
 // A latency above the target may be the model's own. So a cut must prove itself: it at least halves the calls for
 // one round. If goodput falls with them, there was no queue. The cut is then undone, and the target rises above the
 // latency of that round. Such a proof expires, and is repeated while the latency is near the target.
+//
+// Latencies exclude the own delay: the time that a call spends in outstep's network, workers and coordinator. That is
+// no queue at the endpoint, but the call counts as running meanwhile, so the limit is goodput * (target + own delay).
 type window struct {
 	// provisionalLimit, unless 0, applies until the next success. It serves the first round, and a silent endpoint.
 	limit, provisionalLimit float64
@@ -71,7 +76,7 @@ type delivery struct {
 type round struct {
 	delivery
 	// seconds leaves out the time without calls. callSeconds is the integral of the concurrency.
-	seconds, callSeconds, totalLatency, minLatency float64
+	seconds, callSeconds, totalLatency, totalOwnDelay, minLatency float64
 	// fullCount calls ended while the window was nearly full.
 	timeoutCount, fullCount, startCount float64
 }
@@ -83,6 +88,16 @@ func (round *round) getConcurrency() float64 { return round.callSeconds / round.
 // the mean of those that have ended is too high while they decrease.
 func (round *round) getLatency() float64 {
 	return min(round.callSeconds, round.totalLatency) / round.successCount
+}
+
+func (round *round) getOwnDelay() float64 { return round.totalOwnDelay / round.successCount }
+
+// getOwnDelay returns the part of a success that was not spent at the endpoint. The whole call took seconds.
+func (end *End) getOwnDelay(seconds float64) float64 {
+	if end.ModelLatency == 0 {
+		return 0
+	}
+	return max(0, seconds-convertToSeconds(end.ModelLatency)-maxRoundTripSeconds)
 }
 
 // isDraining is true for the last calls of a burst, which are slow without having waited.
@@ -121,7 +136,8 @@ func (window *window) advanceTime(now time.Duration, runningCount int) {
 // forgetInstantResponses takes the latency of the call that has shown all earlier ones to be instant.
 func (window *window) forgetInstantResponses(seconds float64) {
 	window.baseSeconds, window.queueTargetSeconds, window.isMeasured = 0, math.Inf(1), seconds < negligibleSeconds
-	window.current.delivery, window.current.totalLatency, window.fastCount = delivery{}, 0, 0
+	window.current.delivery, window.current.totalLatency, window.current.totalOwnDelay = delivery{}, 0, 0
+	window.fastCount = 0
 }
 
 // spansOutage precedes observeSuccess, and reports whether the call has waited through a time without responses.
@@ -148,25 +164,27 @@ func (window *window) observeSuccess(now time.Duration, end *End, seconds, meanS
 	if !end.IsStartTimeKnown {
 		return
 	}
-	if window.baseSeconds == 0 || minGain*seconds < window.baseSeconds {
-		window.baseSeconds = seconds
+	ownDelay := end.getOwnDelay(seconds)
+	latency := seconds - ownDelay
+	if window.baseSeconds == 0 || minGain*latency < window.baseSeconds {
+		window.baseSeconds = latency
 		window.baseConcurrency = float64(max(int(end.Snapshot.concurrency), end.RunningCount))
 	}
-	if current.successCount == 0 || seconds < current.minLatency {
-		current.minLatency = seconds
+	if current.successCount == 0 || latency < current.minLatency {
+		current.minLatency = latency
 	}
 	current.delivery = delivery{current.successCount + 1, current.weightedCount + weight}
-	current.totalLatency += seconds
+	current.totalLatency, current.totalOwnDelay = current.totalLatency+latency, current.totalOwnDelay+ownDelay
 	if !window.isMeasured { // The initial window is a guess, so only the goodput so far refills it.
 		goodput := (current.successCount + 1) / current.seconds
-		window.provisionalLimit = max(minWindow, goodput*window.getTarget(end.Timeout))
+		window.provisionalLimit = max(minWindow, goodput*(window.getTarget(end.Timeout)+ownDelay))
 	}
-	if window.waitedCount++; !window.hasWaited(seconds) || seconds < meanSeconds {
+	if window.waitedCount++; !window.hasWaited(latency) || seconds < meanSeconds {
 		window.waitedCount = 0
 	}
 	// Behind a queue, only a whole round may raise the limit, since that measures the queue too.
 	if !window.isSaturated && window.waitedCount < fewCallCount {
-		window.raiseLimit(end, seconds, weight)
+		window.raiseLimit(end, seconds, ownDelay, weight)
 	}
 	window.countCall(end)
 }
@@ -175,13 +193,13 @@ func (window *window) observeSuccess(now time.Duration, end *End, seconds, meanS
 //
 // Fast responses prove nothing about slower calls that may follow, but a service that is always fast needs many
 // calls too. So they add a call for every 0.5 s of their latency, and at least one for every fastResponsesPerCall.
-func (window *window) raiseLimit(end *End, seconds, weight float64) {
+func (window *window) raiseLimit(end *End, seconds, ownDelay, weight float64) {
 	target, count := window.getTarget(end.Timeout), window.successCount-end.Snapshot.successCount
-	if !window.hasWaited(seconds) {
+	if !window.hasWaited(seconds - ownDelay) {
 		target = max(target, burstTimeoutShare*convertToSeconds(end.Timeout))
 	}
 	weightedCount := (window.weightedCount - end.Snapshot.weightedCount) * (1 - chanceCount/count)
-	limit := weightedCount / max(seconds, negligibleSeconds) * target
+	limit := weightedCount / max(seconds, negligibleSeconds) * (target + ownDelay)
 	if seconds < negligibleSeconds { // Such rounds are short, so doubling in each is fast and shows a queue in time.
 		limit = min(limit, 2*float64(end.Snapshot.concurrency))
 	}
@@ -280,8 +298,9 @@ func (window *window) testCut() (isProven bool) {
 		}
 		return true
 	}
-	window.provenSeconds = current.callSeconds / current.successCount
-	window.limit = min(restoredLimit, max(window.limit, 2*reference.getGoodput()*window.provenSeconds))
+	seconds := current.callSeconds / current.successCount
+	window.provenSeconds = max(current.getLatency(), seconds-current.getOwnDelay())
+	window.limit = min(restoredLimit, max(window.limit, 2*reference.getGoodput()*seconds))
 	window.baseSeconds, window.baseConcurrency = current.minLatency, current.getConcurrency()
 	window.isSaturated, window.hasQueue, window.queueTargetSeconds = false, false, math.Inf(1)
 	return false
@@ -321,6 +340,7 @@ func (window *window) adjustLimit(end *End) {
 	isWorthCutting := !isMinimal && (window.isSaturated || isNearTimeout || 2*concurrency > InitialWindow)
 	needsProof := isFull && isNearTimeout && window.proofRoundCount <= 0 &&
 		(!current.isFilling() || window.hasWaited(current.minLatency))
+	target += current.getOwnDelay()
 	switch {
 	case isWorthCutting && (needsProof || isSlow && (isFull || !current.isDraining())):
 		window.reference, window.restoredLimit = *current, max(window.limit, concurrency)

@@ -93,3 +93,19 @@ func TestCallsOf20MillisecondsFillManySlotsSoon(t *testing.T) {
 	service.serveCalls(2 * time.Second)
 	require.Equal(t, 1000, service.maxOpenCount)
 }
+
+func TestADelayOutsideTheEndpointIsNoQueue(t *testing.T) {
+	const slotCount = 1000
+	service := newService(slotCount)
+	service.serveCalls(time.Minute)
+	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
+		latency, _ := respondInASecond(started)
+		return latency + 6*time.Second, &pb.CallReport{LatencyMicroseconds: latency.Microseconds()}
+	}
+	for range 120 {
+		service.serveCalls(time.Second)
+		limits := service.controller.GetLimits()
+		require.False(t, limits.HasQueue)
+		require.Greater(t, min(limits.MaxRunningCount, limits.SaturatingCount), float64(slotCount))
+	}
+}

@@ -203,8 +203,16 @@ func (queue *Queue) CountStart() {
 	queue.peakRunningCount = max(float64(queue.runningCount), queue.peakRunningCount-decay)
 }
 
-func isNearLimit(route routing.Route) bool {
-	return 2*float64(route.RunningCount) >= route.GetLimits().MaxRunningCount
+// fillsEndpoint reports whether the run's throughput follows that of an endpoint that is near its limit. With a small
+// share of the endpoint's calls, it follows the other runs instead.
+func (queue *Queue) fillsEndpoint() bool {
+	const maxRunCount = 16
+	isNearLimit, runningCount := false, 0
+	for _, route := range queue.config.Routes.List() {
+		isNearLimit = isNearLimit || 2*float64(route.RunningCount) >= route.GetLimits().MaxRunningCount
+		runningCount += route.RunningCount
+	}
+	return isNearLimit && maxRunCount*queue.runningCount >= runningCount
 }
 
 // ObserveReport processes the end of a call that occupied its slot for slotTime, which may be only an estimate.
@@ -215,7 +223,7 @@ func (queue *Queue) ObserveReport(
 		trial := &queue.sampler.trial
 		trial.addCall(step.Step, trialCall{
 			callTime: float64(slotTime) / float64(queue.runningCount+1), modelLatency: report.GetModelLatency(),
-			isLimited: trial.lastStep > 0 && slices.ContainsFunc(queue.config.Routes.List(), isNearLimit),
+			isLimited: trial.lastStep > 0 && queue.fillsEndpoint(),
 		}, queue.config.AgentCount)
 		if measurement.pair != nil {
 			_, hasCachedCount := report.GetUsage()[pb.CachedTokensUsage]

@@ -41,7 +41,7 @@ type trialCall struct {
 	// By Little's law, the mean of those is the inverse of the throughput.
 	callTime     float64
 	modelLatency time.Duration
-	// isLimited is set if the calls of an endpoint were near its limit.
+	// isLimited is the result of Queue.fillsEndpoint.
 	isLimited bool
 }
 
@@ -62,12 +62,15 @@ func computeGain(block, later numeric.RunningMean) float64 {
 	return (later.Value - block.Value) / max(1, later.Value+block.Value)
 }
 
-// hasExternalBottleneck reports whether the later calls were as fast as the block's, and no endpoint's limit held them
-// back. A lower throughput then stems from other runs, lost workers or overloaded servers (journal/overload.md).
-func (trial *blockTrial) hasExternalBottleneck() bool {
-	later := &trial.later
-	return later.modelLatency.Value > 0 && 2*later.limitedCount < later.callTime.SampleCount &&
-		math.Abs(computeGain(trial.block.modelLatency, later.modelLatency)) < minCacheGain/2
+// measureGain credits a cache with a lower throughput only if the endpoint has caused it, by its limit or by slower
+// calls. Otherwise it stems from other runs, lost workers or overloaded servers (journal/overload.md).
+func (trial *blockTrial) measureGain() float64 {
+	block, later := &trial.block, &trial.later
+	gain := computeGain(block.callTime, later.callTime)
+	if later.modelLatency.Value > 0 && 2*later.limitedCount < later.callTime.SampleCount {
+		gain = min(gain, computeGain(block.modelLatency, later.modelLatency))
+	}
+	return gain
 }
 
 // isDue first leaves time for pairs to show a cache at no cost.
@@ -88,9 +91,8 @@ func (trial *blockTrial) addCall(step world.Step, call trialCall, agentCount int
 	if trial.later.callTime.SampleCount < float64(agentCount) {
 		return
 	}
-	gain := computeGain(trial.block.callTime, trial.later.callTime)
-	if trial.block.callTime.Value == 0 || trial.hasExternalBottleneck() ||
-		gain < max(minCacheGain, startScore*trialError/math.Sqrt(float64(agentCount))) {
+	gain := trial.measureGain()
+	if trial.block.callTime.Value == 0 || gain < max(minCacheGain, startScore*trialError/math.Sqrt(float64(agentCount))) {
 		gain = 0
 	}
 	gain = min(1, gain*float64(trial.depth)/float64(trial.depth-1)) // a block's first step misses

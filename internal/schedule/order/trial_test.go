@@ -16,6 +16,8 @@ func TestTrial_AttributesALowerThroughputOnlyToTheEndpoint(t *testing.T) {
 		"slower calls":            {trialCall{callTime: 2000, modelLatency: 2 * time.Second}, true},
 		"lower endpoint limit":    {trialCall{callTime: 2000, modelLatency: time.Second, isLimited: true}, true},
 		"fewer slots for the run": {trialCall{callTime: 2000, modelLatency: time.Second}, false},
+		"and faster calls":        {trialCall{callTime: 2000, modelLatency: 850 * time.Millisecond}, false},
+		"and slightly slower":     {trialCall{callTime: 2000, modelLatency: 1150 * time.Millisecond}, false},
 	} {
 		trial := blockTrial{lastStep: 8, depth: 8}
 		for range agentCount {
@@ -25,4 +27,14 @@ func TestTrial_AttributesALowerThroughputOnlyToTheEndpoint(t *testing.T) {
 		require.Zero(t, trial.lastStep, name)
 		require.Equal(t, test.hasGain, trial.gain > 0, name)
 	}
+}
+
+func TestTrial_IgnoresTheLimitOfAnEndpointThatOtherRunsFill(t *testing.T) {
+	queue, _ := buildQueue(10, []string{"http://model"})
+	route := queue.config.Routes.List()[0]
+	route.RunningCount = int(route.GetLimits().MaxRunningCount)
+	queue.SetRunningCount(route.RunningCount / 3)
+	require.True(t, queue.fillsEndpoint())
+	queue.SetRunningCount(1)
+	require.False(t, queue.fillsEndpoint())
 }
