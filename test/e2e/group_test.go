@@ -48,3 +48,15 @@ func TestGroupBudgetCoversEndedAndDeletedRunsThroughARestart(t *testing.T) {
 	}, list.Groups[1])
 	require.Contains(t, second.runCommand("status"), "team, priority 5")
 }
+
+func TestGroupBudgetLimitsAndCountsReruns(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{WorkerCount: 1, SlotCount: 8})
+	model := startModel(t, func(call *call) { call.sendResponse(http.StatusOK, `{}`) })
+	run := cluster.submitRun(t, model.writeScenario(t, 10, buildAgentLines(4)...), "--set", "group=team")
+	cluster.startCommand(t, "group", "set", "team", "--budget", "calls=100").requireExit(0)
+	run.runCommand("wait")
+	run.runCommand("verify", "--rerun")
+	run.startCommand("verify", "--rerun").requireExit(1, "what is left of the group's budget for calls covers 20")
+	require.Len(t, model.getCalls(), 80)
+}

@@ -72,6 +72,19 @@ func (group *Group) AddEndedUsage(usage map[string]float64, factor float64) {
 // GetEndedUsage returns a read-only map.
 func (group *Group) GetEndedUsage() map[string]float64 { return group.endedUsage }
 
+// ListRemainders returns the part of each budget that is neither spent nor reserved, nor at risk from calls in flight.
+func (group *Group) ListRemainders() map[string]float64 {
+	remainders := map[string]float64{}
+	for index, name := range group.names {
+		used := group.totals[index].spent + group.totals[index].margin
+		if name == pb.CallsUsage {
+			used = max(used, float64(group.committedCount))
+		}
+		remainders[name] = max(0, group.limits[name]-group.endedUsage[name]-used)
+	}
+	return remainders
+}
+
 // JoinGroup directly follows the creation of the ledger.
 func (ledger *Ledger) JoinGroup(group *Group) {
 	ledger.groupPart.group = group

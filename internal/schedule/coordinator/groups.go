@@ -26,6 +26,39 @@ type GroupRequested struct {
 	Change  *pb.SetGroupRequest
 }
 
+// RerunRequested saves the reservation that Reserve adds to a copy of the entry, unless it fails. The reservation
+// must fit in groupRemainders, which has what is left of each budget of the run's group.
+type RerunRequested struct {
+	Request RequestID
+	Run     world.RunUID
+	Reserve func(entry *pb.Run, groupRemainders map[string]float64) error
+}
+
+func (event RerunRequested) applyTo(core *Core) {
+	UpdateRequested{Request: event.Request, Run: event.Run, Edit: func(entry *pb.Run) error {
+		name := entry.GetSpec().GetGroupName()
+		if len(core.groups[name].GetBudget()) > 0 && core.lacksTotals() {
+			return errTotalsUnknown
+		}
+		err := event.Reserve(entry, core.dispatcher.ListGroupRemainders(name))
+		if run := core.runs[event.Run]; err == nil && run != nil {
+			run.schedule.SetReruns(entry.GetReruns()) // No later ledger of the group may reserve the same calls.
+		}
+		return err
+	}}.applyTo(core)
+}
+
+var errTotalsUnknown = catalog.NewRefusal(catalog.Unavailable, "the coordinator is reading the runs' totals")
+
+func (core *Core) lacksTotals() bool {
+	for run := range core.loadingRuns {
+		if run.load.phase < phaseLoaded && !run.hasTotals && core.catalog.Get(run.uid).CountCalls(nil) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // restoreGroups precedes the activation of runs.
 func (core *Core) restoreGroups(previous *pb.Roster) {
 	core.groups = map[string]*pb.Group{}
@@ -105,10 +138,8 @@ func (core *Core) listSavedGroups() (groups []*pb.Group) {
 
 // ListGroups returns the settings and the spending of every group that a run or a request has named.
 func (core *Core) ListGroups() (*pb.GroupList, error) {
-	for run := range core.loadingRuns {
-		if run.load.phase < phaseLoaded && !run.hasTotals && core.catalog.Get(run.uid).CountCalls(nil) > 0 {
-			return nil, catalog.NewRefusal(catalog.Unavailable, "the coordinator is reading the runs' totals")
-		}
+	if core.lacksTotals() {
+		return nil, errTotalsUnknown
 	}
 	groups := core.dispatcher.ListGroups()
 	for _, group := range groups {

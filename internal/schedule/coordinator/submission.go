@@ -134,7 +134,7 @@ func (core *Core) updateRun(event UpdateRequested, mayContinue func() bool, send
 		if run != nil && core.runs[event.Run] == run {
 			run.description = describeRun(entry)
 			run.schedule.SetModel(entry.GetSpec().GetModel())
-			run.schedule.SetReruns(entry.GetReruns())
+			run.schedule.SetReruns(core.catalog.Get(event.Run).GetReruns()) // A later reservation counts already.
 			run.schedule.SetPriority(entry.GetSpec().GetPriority())
 			if !haveEqualCallLimitsAndURLs(previous.GetSpec().GetModel(), entry.GetSpec().GetModel()) {
 				core.afterBarrier(run, func() {}) // Workers return the tasks prefetched under the previous ones.

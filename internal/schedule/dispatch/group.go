@@ -41,6 +41,17 @@ func (dispatcher *Dispatcher) AddEndedUsage(groupName string, usage map[string]f
 	dispatcher.queue.getGroup(groupName).budget.AddEndedUsage(usage, factor)
 }
 
+// ListGroupRemainders is budget.Group.ListRemainders.
+func (dispatcher *Dispatcher) ListGroupRemainders(groupName string) map[string]float64 {
+	listed := dispatcher.queue.getGroup(groupName)
+	for _, run := range dispatcher.runs {
+		if run.group == listed {
+			run.updateGroupSpending()
+		}
+	}
+	return listed.budget.ListRemainders()
+}
+
 // SetPriority orders the run within its group. It cancels no call.
 func (run *Run) SetPriority(priority int32) {
 	run.activate()

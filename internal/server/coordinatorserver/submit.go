@@ -75,6 +75,15 @@ func (catalog submissionCatalog) UpdateRun(
 	return reply.Run, err
 }
 
+func (catalog submissionCatalog) ReserveBudget(
+	ctx context.Context, uid world.RunUID, edit func(entry *pb.Run, groupRemainders map[string]float64) error,
+) (*pb.Run, error) {
+	reply, err := catalog.sendRequest(ctx, func(id coordinator.RequestID) coordinator.Event {
+		return coordinator.RerunRequested{Request: id, Run: uid, Reserve: edit}
+	})
+	return reply.Run, err
+}
+
 func (catalog submissionCatalog) AbandonRun(uid world.RunUID) {
 	catalog.postPriorityEvent(coordinator.SubmissionEnded{Run: uid})
 }

@@ -55,6 +55,12 @@ func (catalog *memoryCatalog) UpdateRun(
 	return entry, nil
 }
 
+func (catalog *memoryCatalog) ReserveBudget(
+	ctx context.Context, uid world.RunUID, edit func(*pb.Run, map[string]float64) error,
+) (*pb.Run, error) {
+	return catalog.UpdateRun(ctx, uid, nil, func(entry *pb.Run) error { return edit(entry, nil) })
+}
+
 func (catalog *memoryCatalog) AbandonRun(world.RunUID) {
 	if !catalog.entry.IsVisible() {
 		catalog.entry = nil

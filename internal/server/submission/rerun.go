@@ -16,8 +16,8 @@ import (
 // maxRerunReservations bounds the size of a catalog entry.
 const maxRerunReservations = 1024
 
-// ReserveRerun withholds a part of the run's budgets for the calls that a client will make itself. If that client
-// crashes, the reservation stays counted. The result has no allowance if the run has no budget.
+// ReserveRerun withholds a part of the run's and its group's budgets for the calls that a client will make itself. If
+// that client crashes, the reservation stays counted. The result has no allowance if neither has a budget.
 func ReserveRerun(ctx context.Context, catalog Catalog, request *pb.ReserveRerunRequest) (*pb.Reservation, error) {
 	if request.GetCallCount() < 1 || request.GetMaxCallCount() < request.GetCallCount() {
 		return nil, status.Error(codes.InvalidArgument, "call_count must be from 1 to max_call_count")
@@ -31,13 +31,15 @@ func ReserveRerun(ctx context.Context, catalog Catalog, request *pb.ReserveRerun
 	if err != nil {
 		return nil, err
 	}
-	run, err = catalog.UpdateRun(ctx, uid, nil, func(entry *pb.Run) error {
-		return addReservation(entry, progress, request)
+	run, err = catalog.ReserveBudget(ctx, uid, func(entry *pb.Run, groupRemainders map[string]float64) error {
+		return addReservation(entry, progress, groupRemainders, request)
 	})
 	return run.GetReruns().GetReservations()[request.GetRerunId()], err
 }
 
-func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRerunRequest) error {
+func addReservation(
+	entry *pb.Run, progress *pb.Progress, groupRemainders map[string]float64, request *pb.ReserveRerunRequest,
+) error {
 	model, reservations := entry.GetSpec().GetModel(), entry.GetReruns().GetReservations()
 	switch {
 	case reservations[request.GetRerunId()] != nil: // The request was repeated.
@@ -45,7 +47,7 @@ func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRer
 	case len(listLimits(model)) > 0 && entry.GetState() == pb.RunState_RUN_STATE_RUNNING:
 		return status.Errorf(codes.FailedPrecondition,
 			"run %q is using its budgets and call limits itself; pause it first", entry.GetName())
-	case len(model.GetBudget()) == 0:
+	case len(model.GetBudget())+len(groupRemainders) == 0:
 		return nil
 	case len(reservations) >= maxRerunReservations:
 		return status.Errorf(codes.FailedPrecondition, "the run has %d unfinished reruns", len(reservations))
@@ -54,23 +56,28 @@ func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRer
 		Allowances: map[string]float64{}, MeanCosts: map[string]float64{}, MaxCosts: map[string]float64{},
 		CostCeilings: map[string]float64{}, UnreservedAmounts: map[string]float64{},
 	}
-	for _, name := range slices.Sorted(maps.Keys(model.GetBudget())) {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(model.GetBudget())), maps.Keys(groupRemainders))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
 		spending := entry.ComputeSpending(name, progress)
 		if !spending.IsReported && spending.MaxCost == 0 {
 			return status.Errorf(codes.FailedPrecondition,
 				"no response has reported %q to this run, so its budget cannot limit the rerun; "+
 					"correct or remove it, or set max_usage_per_call", name)
 		}
-		remaining := max(0, spending.Limit-spending.EstimateTotal())
+		remaining, owner, remedy := max(0, spending.Limit-spending.EstimateTotal()), "the", "submit a higher budget"
+		if remainder, ok := groupRemainders[name]; ok && (spending.Limit == 0 || remainder < remaining) {
+			remaining, owner, remedy = remainder, "the group's", "raise it with `outstep group set`"
+		}
 		meanCost := max(spending.GetMeanCost(), request.GetExpectedUsage()[name]/float64(request.GetCallCount()))
 		if math.IsNaN(meanCost) {
 			return status.Errorf(codes.InvalidArgument, "the expected_usage of %q is not a number", name)
 		}
 		if remaining == 0 || remaining < meanCost*float64(request.GetCallCount()) {
 			return status.Errorf(codes.FailedPrecondition,
-				"the rerun needs %d calls, but what is left of the budget for %s covers %.0f; "+
-					"select fewer with --sample or --steps, or submit a higher budget",
-				request.GetCallCount(), name, math.Floor(remaining/max(meanCost, math.SmallestNonzeroFloat64)))
+				"the rerun needs %d calls, but what is left of %s budget for %s covers %.0f; "+
+					"select fewer with --sample or --steps, or %s", request.GetCallCount(), owner, name,
+				math.Floor(remaining/max(meanCost, math.SmallestNonzeroFloat64)), remedy)
 		}
 		// The mean of all steps would be too low if most are free, because the selected steps may all be paid.
 		paidCost, allowance := max(meanCost, spending.GetUnknownCost()), remaining

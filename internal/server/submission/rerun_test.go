@@ -53,7 +53,7 @@ func TestARerunIsRefusedUnderABudgetThatNoResponseReports(t *testing.T) {
 	entry := newOriginalRun(completed, 1)
 	progress := &pb.Progress{SavedSteps: 10, Usage: map[string]float64{"tokens": 5}}
 	entry.Spec.Model.Budget = map[string]float64{"total_tokens": 50}
-	err := addReservation(entry, progress, &pb.ReserveRerunRequest{CallCount: 10, MaxCallCount: 10})
+	err := addReservation(entry, progress, nil, &pb.ReserveRerunRequest{CallCount: 10, MaxCallCount: 10})
 	require.ErrorContains(t, err, `no response has reported "total_tokens"`)
 }
 
@@ -62,7 +62,7 @@ func TestARerunOfMostlyFreeStepsReservesForPaidOnes(t *testing.T) {
 	entry.Spec.Model.Budget = map[string]float64{"tokens": 1e6}
 	entry.Ledger = &pb.Ledger{CostSamples: map[string]*pb.CostSample{"tokens": {Total: 1000, ResponseCount: 10}}}
 	progress := &pb.Progress{SavedSteps: 1000, Usage: map[string]float64{"tokens": 1000}}
-	require.NoError(t, addReservation(entry, progress, &pb.ReserveRerunRequest{CallCount: 5, MaxCallCount: 30}))
+	require.NoError(t, addReservation(entry, progress, nil, &pb.ReserveRerunRequest{CallCount: 5, MaxCallCount: 30}))
 	reservation := entry.GetReruns().GetReservations()[0]
 	require.Equal(t, map[string]float64{"tokens": 100}, reservation.GetMeanCosts())
 	require.Equal(t, map[string]float64{"tokens": 3000}, reservation.GetAllowances())
@@ -73,5 +73,5 @@ func TestARerunIsPricedAtTheUsageOfItsSteps(t *testing.T) {
 	entry.Spec.Model.Budget = map[string]float64{"tokens": 1500}
 	progress := &pb.Progress{SavedSteps: 1000, Usage: map[string]float64{"tokens": 1000}}
 	request := &pb.ReserveRerunRequest{CallCount: 9, MaxCallCount: 9, ExpectedUsage: map[string]float64{"tokens": 900}}
-	require.ErrorContains(t, addReservation(entry, progress, request), "covers 5")
+	require.ErrorContains(t, addReservation(entry, progress, nil, request), "covers 5")
 }

@@ -32,6 +32,10 @@ type Catalog interface {
 	UpdateRun(
 		ctx context.Context, uid world.RunUID, condition *pb.ControlCondition, edit func(entry *pb.Run) error,
 	) (*pb.Run, error)
+	// ReserveBudget is UpdateRun for an edit that also gets what is left of each budget of the run's group.
+	ReserveBudget(
+		ctx context.Context, uid world.RunUID, edit func(entry *pb.Run, groupRemainders map[string]float64) error,
+	) (*pb.Run, error)
 	// AbandonRun drops the run in the background if it is still staging.
 	AbandonRun(uid world.RunUID)
 	// Propose repeats an idempotent command until the shard has applied it.
