@@ -112,8 +112,9 @@ func isInstant(seconds, meanSeconds float64) bool {
 // ObserveEnd implements Controller.
 func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 	window, throttle, mean := &controller.window, &controller.throttle, &controller.meanSeconds
-	seconds := convertToSeconds(max(now-end.StartTime, end.ModelLatency)) // A late report postpones a start time too.
-	if !end.IsStartTimeKnown && throttle.isPacing() {                     // Little's law gives the latency of an adopted call.
+	// A late report postpones the start time of the call that waited behind it.
+	seconds := convertToSeconds(max(now-end.StartTime, end.ModelLatency))
+	if !end.IsStartTimeKnown && throttle.isPacing() { // Little's law gives the latency of an adopted call.
 		seconds = max(seconds, float64(end.RunningCount)/throttle.rate)
 	}
 	controller.hasMeasurements = true

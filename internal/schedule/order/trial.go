@@ -92,7 +92,8 @@ func (trial *blockTrial) addCall(step world.Step, call trialCall, agentCount int
 		return
 	}
 	gain := trial.measureGain()
-	if trial.block.callTime.Value == 0 || gain < max(minCacheGain, startScore*trialError/math.Sqrt(float64(agentCount))) {
+	if trial.block.callTime.Value == 0 ||
+		gain < max(minCacheGain, startScore*trialError/math.Sqrt(float64(agentCount))) {
 		gain = 0
 	}
 	gain = min(1, gain*float64(trial.depth)/float64(trial.depth-1)) // a block's first step misses
