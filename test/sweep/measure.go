@@ -136,7 +136,7 @@ func (sweep *sweep) measureCluster(ctx context.Context) error {
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	defer stopMonitor()
 	monitor := startMonitor(monitorContext, sweep.cluster, sweep.stubs, sweep.rateInterval)
-	if err := submitRuns(ctx, "first submissions", sweep.runs); err != nil {
+	if err := sweep.submitRuns(ctx, "first submissions", sweep.runs); err != nil {
 		return err
 	}
 	contexts.Sleep(ctx, sweep.warmup)
@@ -162,11 +162,17 @@ func (sweep *sweep) measureCluster(ctx context.Context) error {
 	return sweep.checkRecords(ctx)
 }
 
-func submitRuns(ctx context.Context, description string, runs []bench.Config) error {
+// submitRun accepts an existing run, which an attempt before a failover has created.
+func (sweep *sweep) submitRun(ctx context.Context, run bench.Config) error {
+	_, err := sweep.client.SubmitRun(ctx, run.RunName, run.Scenario.Spec, run.Scenario.Agents, false)
+	return err
+}
+
+func (sweep *sweep) submitRuns(ctx context.Context, description string, runs []bench.Config) error {
 	var submissions latencies
 	startTime := time.Now()
 	err := forEachRun(runs, func(_ int, run bench.Config) error {
-		return submissions.timeRequest(func() error { return run.Target.SubmitRun(ctx) })
+		return submissions.timeRequest(func() error { return sweep.submitRun(ctx, run) })
 	})
 	log.Printf("%s took %v: %v", description, time.Since(startTime).Round(time.Millisecond), &submissions)
 	return err
@@ -189,7 +195,7 @@ func (sweep *sweep) prepareCluster(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		if err := submitRuns(ctx, "submissions of stored runs", sweep.storedRuns); err != nil {
+		if err := sweep.submitRuns(ctx, "submissions of stored runs", sweep.storedRuns); err != nil {
 			return err
 		}
 		err = waitForRuns(ctx, sweep.storedRuns)

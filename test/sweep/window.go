@@ -95,7 +95,7 @@ func (sweep *sweep) submitShortRuns(ctx context.Context, count int, interval tim
 		if err != nil {
 			return err
 		}
-		return samples.timeRequest(func() error { return run.Target.SubmitRun(ctx) })
+		return samples.timeRequest(func() error { return sweep.submitRun(ctx, run) })
 	})
 }
 
@@ -149,7 +149,7 @@ func (sweep *sweep) timeUrgentRun(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	startTime := time.Now()
-	if err := run.Target.SubmitRun(ctx); err != nil {
+	if err := sweep.submitRun(ctx, run); err != nil {
 		return 0, err
 	}
 	err = waitForCompletion(ctx, run)
