@@ -15,13 +15,15 @@ const (
 	// The limit would remove a difference from the target within about drainTime.
 	drainTime = 400 * time.Millisecond
 	// minLimitFactor bounds the effect of one measurement, which may stem from a pause of the process.
-	minLimitFactor = 0.5
+	minLimitFactor = 0.4
 	// Below idleReadDelay the servers have spare time, and each measurement multiplies the limit by recoveryFactor.
-	idleReadDelay  = targetReadDelay / 5
+	idleReadDelay  = targetReadDelay / 2
 	recoveryFactor = 1.3
 	// The limit ends once it is unusedLimitFactor times the rate.
 	unusedLimitFactor = 4
 	startRateWindow   = time.Second
+	// The peak rate follows a lower rate within about peakRateWindow, which outlasts a garbage collection or a failover.
+	peakRateWindow = 4 * time.Second
 	// A delay at fewer calls a second than minStartRate, or with fewer workers than minLimitedWorkerCount, has another
 	// cause. The runtime polls 128 sockets at once, and the backlog of one socket is read in large, cheap batches.
 	minStartRate          = 500
@@ -33,8 +35,8 @@ const (
 
 // startLimiter limits the rate at which the calls of all runs start. Its zero value has no limit.
 type startLimiter struct {
-	// limit and meanRate are in calls per second. A limit of 0 is none.
-	limit, meanRate float64
+	// These are in calls per second. A limit of 0 is none. peakRate is a decaying maximum of meanRate.
+	limit, meanRate, peakRate float64
 	// startCount calls have started since measurementTime.
 	startCount      int
 	measurementTime time.Duration
@@ -57,26 +59,30 @@ func (dispatcher *Dispatcher) ObserveReadDelay(now, delay time.Duration) {
 	dispatcher.statistics.StartRateLimit = dispatcher.startLimiter.limit
 }
 
-// updateLimit is a proportional-integral controller: the limit is a factor times meanRate, which then follows it.
+// updateLimit is a proportional-integral controller: the limit is a factor times peakRate, which then follows it.
+// The calls that it withholds to drain a backlog say nothing about the capacity, so peakRate falls slowly.
 func (limiter *startLimiter) updateLimit(now, delay time.Duration) {
 	elapsed := now - limiter.measurementTime
 	expectedCount := limiter.meanRate * elapsed.Seconds()
 	limiter.meanRate += (float64(limiter.startCount) - expectedCount) / max(elapsed, startRateWindow).Seconds()
+	peakWeight := min(1, elapsed.Seconds()/peakRateWindow.Seconds())
+	limiter.peakRate = limiter.meanRate + (1-peakWeight)*max(0, limiter.peakRate-limiter.meanRate)
 	limiter.startCount, limiter.measurementTime = 0, now
 	isOverloaded := delay > targetReadDelay && limiter.meanRate > minStartRate
 	if !isOverloaded {
 		limiter.normalTime = now
 	}
-	switch {
-	case delay < idleReadDelay:
-		limiter.limit *= recoveryFactor
-		if limiter.limit > unusedLimitFactor*limiter.meanRate {
-			limiter.limit = 0
-		}
-	case limiter.limit > 0 || isOverloaded && max(now-limiter.normalTime, delay) >= minOverloadDuration:
-		factor := max(float64(drainTime+targetReadDelay)/float64(drainTime+delay), minLimitFactor)
-		limiter.limit = max(factor*limiter.meanRate, minStartRate)
+	if limiter.limit == 0 && (!isOverloaded || max(now-limiter.normalTime, delay) < minOverloadDuration) {
+		return
 	}
+	factor := max(float64(drainTime+targetReadDelay)/float64(drainTime+delay), minLimitFactor)
+	limit := max(factor*limiter.peakRate, minStartRate)
+	if delay < idleReadDelay {
+		if limit = max(limit, recoveryFactor*limiter.limit); limit > unusedLimitFactor*limiter.meanRate {
+			limit = 0
+		}
+	}
+	limiter.limit = limit
 }
 
 func (limiter *startLimiter) allowsStart(now time.Duration) bool { return limiter.nextStartTime <= now }

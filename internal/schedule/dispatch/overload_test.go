@@ -15,6 +15,8 @@ type queueingServer struct {
 	limiter startLimiter
 	now     time.Duration
 	backlog float64
+	// baseDelay applies without a backlog too, as in a loop that collects its events.
+	baseDelay time.Duration
 }
 
 func (server *queueingServer) serveCalls(
@@ -29,7 +31,7 @@ func (server *queueingServer) serveCalls(
 		handledCount := min(server.backlog, capacity/1000)
 		server.backlog -= handledCount
 		handledRate += handledCount / duration.Seconds()
-		delay := time.Duration(server.backlog / capacity * float64(time.Second))
+		delay := server.baseDelay + time.Duration(server.backlog / capacity * float64(time.Second))
 		maxDelay = max(maxDelay, delay)
 		if server.now%(200*time.Millisecond) == 0 {
 			server.limiter.updateLimit(server.now, delay)
@@ -48,6 +50,19 @@ func TestStartLimiterKeepsAnOverloadedServerBusyAndResponsive(t *testing.T) {
 
 		server.serveCalls(6*time.Second, 40_000, 100_000)
 		require.Zero(t, server.limiter.limit, "the limit ends with the overload")
+	}
+}
+
+func TestStartLimiterRestoresTheRateSoonAfterAStall(t *testing.T) {
+	for _, offeredRate := range []int{40_000, 100_000} {
+		const capacity = 50_000
+		server := queueingServer{baseDelay: 35 * time.Millisecond}
+		server.serveCalls(30*time.Second, offeredRate, capacity)
+		for range 10 {
+			server.serveCalls(1200*time.Millisecond, offeredRate, 0.3*capacity)
+			rate, _ := server.serveCalls(4800*time.Millisecond, offeredRate, capacity)
+			require.Greater(t, rate, 0.97*float64(min(offeredRate, capacity)))
+		}
 	}
 }
 
