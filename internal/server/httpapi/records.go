@@ -236,9 +236,9 @@ func explainScanError(err error, lastStep world.Step) error {
 
 func (handler *handler) streamRecords(
 	writer http.ResponseWriter, request *http.Request, run *pb.Run, selection api.Selection,
-	contentType string, appendRecord func(buffer []byte, record *world.Record, encoded []byte) []byte,
+	contentType string, appendRecord query.AppendFunc,
 ) error {
-	firstStep, lastStep := selection.FirstStep, selection.LastStep
+	lastStep := selection.LastStep
 	if err := checkAbortable(request); err != nil {
 		return err
 	}
@@ -246,14 +246,7 @@ func (handler *handler) streamRecords(
 		return err
 	}
 	return handler.writeStream(writer, request, run, 0, contentType, func(ctx context.Context, output io.Writer) error {
-		var buffer []byte
-		err := handler.Cluster.ScanRecords(ctx, run, firstStep, lastStep, selection.Omitted,
-			func(record *world.Record, encoded []byte) error {
-				buffer = appendRecord(buffer[:0], record, encoded)
-				_, err := output.Write(buffer)
-				return err
-			})
-		return explainScanError(err, lastStep)
+		return explainScanError(handler.Cluster.WriteRecords(ctx, run, selection, appendRecord, output), lastStep)
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +48,26 @@ type scanCursor struct {
 	history *scanHistory
 	// historyID, unless nil, is the id that the reader was given.
 	historyID *HistoryID
-	// served is shared by the cursors of one scan, and has an entry for each of their streams that has sent a batch.
-	served *[]servedData
+	served    *servedStreams
+}
+
+// servedStreams is shared by the cursors of one scan, and has an entry for each of their streams that has sent a batch.
+type servedStreams struct {
+	mutex sync.Mutex
+	// entries is only appended to.
+	entries []servedData
+}
+
+// addStreams returns all entries. Of two cursors that move concurrently, the later one therefore checks both.
+func (served *servedStreams) addStreams(opened []*scanCursor) []servedData {
+	served.mutex.Lock()
+	defer served.mutex.Unlock()
+	for _, cursor := range opened {
+		if stream := cursor.stream; stream != nil && stream.history != nil {
+			served.entries = append(served.entries, servedData{cursor.shard, stream.reader, stream.opening})
+		}
+	}
+	return slices.Clip(served.entries)
 }
 
 // readRecord is a world.RecordSource.
@@ -98,13 +118,9 @@ func checkOpenedCursors(ctx context.Context, openErr error, opened ...*scanCurso
 	if status.Code(openErr) == codes.Unavailable && !errors.Is(openErr, errRewound) {
 		return openErr
 	}
-	for _, cursor := range opened {
-		if stream := cursor.stream; stream != nil && stream.history != nil {
-			*cursor.served = append(*cursor.served, servedData{cursor.shard, stream.reader, stream.opening})
-		}
-	}
 	first := opened[0]
-	lineages, err := first.cluster.checkServedData(ctx, first.run, first.selection.LastStep, *first.served)
+	lineages, err := first.cluster.checkServedData(ctx, first.run, first.selection.LastStep,
+		first.served.addStreams(opened))
 	if err := cmp.Or(err, openErr); err != nil || first.historyID == nil {
 		return err
 	}

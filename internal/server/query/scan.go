@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 
 	"golang.org/x/sync/errgroup"
@@ -30,7 +31,21 @@ func (cluster *Cluster) ScanRecordsFrom(
 	visit world.RecordVisitor,
 ) error {
 	if run.GetSpec().HasBirths() {
-		return cluster.scanInIDOrder(ctx, run, first, lastStep, omitted, visit)
+		record := new(world.Record)
+		sorter := &stepSorter{
+			cluster: cluster, run: run, omitted: omitted, first: first,
+			appendPayload: func(buffer []byte, _ *world.Record, encoded []byte) []byte {
+				return append(buffer, encoded...)
+			},
+			visit: func(key world.AgentStep, encoded []byte) error {
+				if _, err := world.DecodeRecord(encoded, record); err != nil {
+					return err
+				}
+				record.Agent = key.Agent
+				return visit(record, encoded)
+			},
+		}
+		return sorter.scanSteps(ctx, lastStep)
 	}
 	request := &api.ScanRequest{
 		Selection:  api.Selection{FirstStep: first.Step, LastStep: lastStep, Omitted: omitted},
@@ -51,6 +66,30 @@ func (cluster *Cluster) ScanRecordsFrom(
 		return fmt.Errorf("the shards ended the scan before record %+v", expected)
 	}
 	return err
+}
+
+// WriteRecords is ScanRecords for a reader that only converts each record. In a run with births that is parallel, and
+// the Agent of a record is not its rank.
+func (cluster *Cluster) WriteRecords(
+	ctx context.Context, run *pb.Run, selection api.Selection, appendRecord AppendFunc, output io.Writer,
+) error {
+	writePayload := func(_ world.AgentStep, payload []byte) error {
+		_, err := output.Write(payload)
+		return err
+	}
+	if run.GetSpec().HasBirths() {
+		sorter := &stepSorter{
+			cluster: cluster, run: run, omitted: selection.Omitted, first: world.AgentStep{Step: selection.FirstStep},
+			appendPayload: appendRecord, visit: writePayload,
+		}
+		return sorter.scanSteps(ctx, selection.LastStep)
+	}
+	var buffer []byte
+	return cluster.ScanRecords(ctx, run, selection.FirstStep, selection.LastStep, selection.Omitted,
+		func(record *world.Record, encoded []byte) error {
+			buffer = appendRecord(buffer[:0], record, encoded)
+			return writePayload(record.AgentStep, buffer)
+		})
 }
 
 // ScanSelection is ScanRecords for a valid request, and resolves only its first step. Later ones are as stored.
@@ -79,15 +118,31 @@ func (cluster *Cluster) ScanStoredRecords(
 func (cluster *Cluster) scanShards(
 	ctx context.Context, run *pb.Run, request *api.ScanRequest, id *HistoryID, asStored bool, visit world.RecordVisitor,
 ) error {
-	var cursors []*scanCursor
-	served := new([]servedData)
+	first := world.AgentStep{Agent: request.ResumeAgent, Step: request.ResumeStep}
+	return readCursors(ctx, cluster.buildCursors(run, request, id, asStored), first,
+		func(ctx context.Context, cursors []*scanCursor, next world.AgentStep) (world.AgentStep, error) {
+			return mergeShards(ctx, cursors, next, visit)
+		})
+}
+
+func (cluster *Cluster) buildCursors(
+	run *pb.Run, request *api.ScanRequest, id *HistoryID, asStored bool,
+) (cursors []*scanCursor) {
+	served := new(servedStreams)
 	for _, shard := range cluster.listScannedShards(run, request.Shards) {
 		cursors = append(cursors, &scanCursor{
 			cluster: cluster, shard: shard, run: run, selection: request.Selection,
 			asStored: asStored, maxBatchBytes: world.MaxBatchBytes, historyID: id, served: served,
 		})
 	}
-	next, err := mergeShards(ctx, cursors, world.AgentStep{Agent: request.ResumeAgent, Step: request.ResumeStep}, visit)
+	return cursors
+}
+
+// cursorReader reads cursors that are open at next. It returns the key at which to resume after errBatchTooLarge.
+type cursorReader func(ctx context.Context, cursors []*scanCursor, next world.AgentStep) (world.AgentStep, error)
+
+func readCursors(ctx context.Context, cursors []*scanCursor, next world.AgentStep, read cursorReader) error {
+	next, err := openAndRead(ctx, cursors, next, read)
 	if !errors.Is(err, errBatchTooLarge) {
 		return err
 	}
@@ -95,11 +150,33 @@ func (cluster *Cluster) scanShards(
 		cursor.dropBatches()
 		cursor.maxBatchBytes = math.MaxInt
 	}
-	err = reserveMemory(ctx, computeScanBytes(len(cursors), run.GetSpec().GetRules().GetMaxRecordValueBytes()))
-	if err == nil {
-		_, err = mergeShards(ctx, cursors, next, visit)
+	if err = reserveMemory(ctx, computeCursorBytes(cursors)); err == nil {
+		_, err = openAndRead(ctx, cursors, next, read)
 	}
 	return err
+}
+
+func computeCursorBytes(cursors []*scanCursor) int {
+	if first := cursors[0]; first.maxBatchBytes == math.MaxInt {
+		return computeScanBytes(len(cursors), first.run.GetSpec().GetRules().GetMaxRecordValueBytes())
+	}
+	return computeScanBytes(len(cursors), world.MaxBatchBytes)
+}
+
+func openAndRead(
+	ctx context.Context, cursors []*scanCursor, next world.AgentStep, read cursorReader,
+) (world.AgentStep, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var group errgroup.Group
+	for _, cursor := range cursors {
+		cursor.next = next
+		group.Go(func() error { return cursor.openStream(ctx) })
+	}
+	if err := checkOpenedCursors(ctx, group.Wait(), cursors...); err != nil {
+		return next, err
+	}
+	return read(ctx, cursors, next)
 }
 
 // listScannedShards returns selected, or if that is empty the shards that have agents.
@@ -113,21 +190,13 @@ func (cluster *Cluster) listScannedShards(run *pb.Run, selected []int) (shards [
 	return shards
 }
 
-// mergeShards opens the cursors and visits the records from next on. It returns the key after the last visit.
+// mergeShards is a cursorReader that visits the records in the order of their keys.
 func mergeShards(
 	ctx context.Context, cursors []*scanCursor, next world.AgentStep, visit world.RecordVisitor,
 ) (world.AgentStep, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var group errgroup.Group
 	var sources []world.RecordSource
 	for _, cursor := range cursors {
-		cursor.next = next
-		group.Go(func() error { return cursor.openStream(ctx) })
 		sources = append(sources, func(record *world.Record) ([]byte, error) { return cursor.readRecord(ctx, record) })
-	}
-	if err := checkOpenedCursors(ctx, group.Wait(), cursors...); err != nil {
-		return next, err
 	}
 	err := world.MergeRecords(sources, func(record *world.Record, encoded []byte) error {
 		next = world.AgentStep{Agent: record.Agent + 1, Step: record.Step}
