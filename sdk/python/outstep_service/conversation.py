@@ -39,12 +39,18 @@ class Conversation:
     `transcript` is what the agent that it invited two steps ago has published, or None.
     While `is_waiting`, that agent is still deciding, and this one cannot invite or accept.
     Return `apply_to(response)` from every call, also while it waits.
+
+    The follow that `apply_to` has added is removed from `request`, which then has the agent's own.
     """
 
     def __init__(self, request: Request) -> None:
         self._request, self._agent = request, request["agent"]
         self._sent = _get_entry(self._agent, _INVITATION_KEY)
         self._added: dict[str, Any] = {}
+        self._is_following = self._sent.get("step", -2) >= request["step"] - 2
+        follows = self._agent.get("follows") or []
+        if self._is_following and self._sent["adds_follow"] and self._sent["to"] in follows:
+            follows.remove(self._sent["to"])
         senders = {
             other["id"]: received["body"]
             for other in request["neighbors"]
@@ -96,23 +102,20 @@ class Conversation:
         """
         result, entries = response.copy(), dict(self._added)
         follows = set(response.get("follows", self._agent.get("follows")) or ())
-        is_following = self._sent.get("step", -2) >= self._request["step"] - 2
-        if is_following and self._sent["adds_follow"]:
-            follows.discard(self._sent["to"])
         if self.is_waiting:
             entries[_INVITATION_KEY] = self._sent
-        elif invitation := entries.get(_INVITATION_KEY):
-            entries[_INVITATION_KEY] = {
-                **invitation,
-                "adds_follow": invitation["to"] not in follows,
-            }
+        # The next call must know whether the follow is the agent's own.
+        is_outdated = self._sent.get("step") == self._request["step"] - 1 and (
+            self._sent["adds_follow"] == (self._sent["to"] in follows)
+        )
         if invitation := entries.get(_INVITATION_KEY):
+            entries[_INVITATION_KEY] = invitation | {"adds_follow": invitation["to"] not in follows}
             follows.add(invitation["to"])
             result.pop("idle", None)
-        if invitation or is_following:
+        if invitation or self._is_following:
             result["follows"] = sorted(follows)
         # Old entries stay until `public` changes anyway, since each change wakes the neighbors.
-        if self._added or "public" in response:
+        if self._added or is_outdated or "public" in response:
             result["public"] = self._build_public(response, entries)
         return result
 

@@ -61,6 +61,27 @@ def test_both_agents_know_each_conversation_and_have_one_at_a_time(seed):
         assert request["agent"].get("follows", []) == (IDS[:1] if id == IDS[1] else [])
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_an_agent_keeps_the_follows_that_it_sets_during_a_conversation(seed):
+    own_follows = {id: IDS[:1] if id == IDS[1] else [] for id in IDS}
+
+    def step(request):
+        id, choices, response = request["agent"]["id"], create_random(request), {}
+        conversation = Conversation(request)
+        assert request["agent"].get("follows", []) == own_follows[id]
+        others = [other for other in IDS[:3] if other != id]
+        if conversation.invitation and choices.random() < 0.5:
+            conversation.publish([])
+        elif not conversation.is_waiting and choices.random() < 0.6:
+            conversation.invite(choices.choice(others))
+        if choices.random() < 0.4:
+            own_follows[id] = choices.sample(others, choices.randrange(2))
+            response["follows"] = own_follows[id]
+        return conversation.apply_to(response)
+
+    assert len(list(run_lockstep(step, 200, seed, lambda: True))) == 200
+
+
 def test_agents_that_invite_each_other_have_one_conversation():
     hosts = []
 
