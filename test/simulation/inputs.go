@@ -170,12 +170,27 @@ func (c *coordinatorDriver) readMirrorInputs(feeder *mirrorFeeder, load coordina
 		c.readInputs(request, func(page *pb.ExternalInputList, err error) {
 			if err == nil {
 				c.counts[mirrorInputsEvent]++
-				feeder.mirror.AddInputs(load, page)
+				feeder.mirror.AddInputs(load, request, page)
 			}
 			feeder.onEnd(err)
 		})
 	}
 	return request != nil
+}
+
+// readStandbyInputs reads one page at a time, so that a takeover can also find a read unfinished.
+func (feeder *mirrorFeeder) readStandbyInputs() {
+	r := feeder.owner
+	if r == nil || feeder.isStopped || feeder.generation != 0 {
+		return
+	}
+	load := coordinator.Operation{Run: feeder.uid, IDs: r.getTown(feeder.uid).ids}
+	if request := feeder.mirror.GetInputsRequest(load); request != nil {
+		if page, err := r.machine.ReadInputs(request); err == nil {
+			r.counts[standbyInputsEvent]++
+			feeder.mirror.AddInputs(load, request, page)
+		}
+	}
 }
 
 func (t *task) fetchInputs() {

@@ -23,6 +23,7 @@ const (
 	childInputEvent                       = "input to a child"
 	inputBacklogEvent                     = "call with too many due inputs"
 	mirrorInputsEvent                     = "load that read inputs"
+	standbyInputsEvent                    = "standby that read inputs"
 	loweredSkewEvent, pacedStepEvent      = "step at a lowered max_skew", "step that waited for min_step_duration"
 
 	inputWake stepKind = "wake by an input"

@@ -12,6 +12,7 @@ func TestSeedsWithInputs(t *testing.T) {
 	runSeeds(t, firstInputSeed+*firstSeed, *inputSeedCount, faults, slices.Concat(commonEvents, []string{
 		acceptedInputEvent, refusedInputEvent, repeatedInputEvent, lateInputEvent, childInputEvent, inputBacklogEvent,
 		mirrorInputsEvent, loweredSkewEvent, pacedStepEvent, string(inputWake), reloadEvent, releaseEvent,
+		standbyInputsEvent,
 	}))
 }
 

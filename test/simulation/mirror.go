@@ -21,6 +21,8 @@ type mirrorFeeder struct {
 	mirror       *coordinator.Mirror
 	closeStreams []func()
 	isStopped    bool
+	// owner is set for a standby.
+	owner *replica
 	// Both are set by loadRun.
 	generation uint64
 	onEnd      func(error)
@@ -37,6 +39,7 @@ func (p *process) startFeeder(
 			if err := feeder.mirror.ApplySteps(shard, steps, message.Progress); err != nil {
 				feeder.stop(err)
 			}
+			feeder.readStandbyInputs()
 			feeder.stopIfCaughtUp()
 		}
 		feeder.closeStreams = append(feeder.closeStreams,
@@ -81,7 +84,8 @@ func (r *replica) followRoster() {
 		if minStep, ok := r.readMinStep(world.RunUID(run.Uid)); ok {
 			config := coordinator.NewStandbyConfig(roster, run, r.shardCount, minStep, r.pathPolicy)
 			config.Execution = drawExecution(r.random.Uint64())
-			r.standbys = append(r.standbys, r.startFeeder(world.RunUID(run.Uid), config, r.drawStandbySource))
+			feeder := r.startFeeder(world.RunUID(run.Uid), config, r.drawStandbySource)
+			feeder.owner, r.standbys = r, append(r.standbys, feeder)
 		}
 	}
 }

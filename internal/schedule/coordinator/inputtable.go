@@ -86,7 +86,7 @@ func (table *inputTable) addAcceptedInput(target inputTarget, input *pb.External
 	table.count++
 	if !table.isIncomplete() && !table.isReading {
 		table.knownStep = max(table.knownStep, target.board.GetLowestSavedClock()+2*target.getWindowSteps())
-		table.requestedStep = table.knownStep
+		table.requestedStep, table.nextAgent = table.knownStep, ""
 	}
 	if step := world.Step(input.GetStep()); step <= table.requestedStep {
 		table.addRecipient(target, input)
@@ -172,51 +172,15 @@ func (load *load) buildInputCursor(step world.AgentStep) *pb.InputCursor {
 	return pb.NewInputCursor(cursor)
 }
 
-// GetInputsRequest returns nil once a Mirror that is caught up has the inputs on which its cut can depend.
-// Until then, the caller passes the response to AddInputs.
-func (mirror *Mirror) GetInputsRequest(load Operation) *pb.ReadInputsRequest {
-	table, board := &mirror.values.inputs, mirror.board
-	if board == nil {
-		return nil
-	}
-	if table.recipients == nil {
-		progress := mirror.shards[0].progress.GetInputs()
-		table.count, table.unlistedStep = progress.GetCount(), world.Step(progress.GetHighestStep())
-		table.knownStep, table.requestedStep = board.GetLowestSavedClock(), board.GetHighestClock()+1
-		table.recipients = map[world.Step]map[string]bool{}
-	}
-	if !table.isIncomplete() || table.knownStep == table.requestedStep {
-		return nil
-	}
-	return table.buildRequest(load.Run, load.Mirror.Generation)
-}
-
-// AddInputs takes the response to GetInputsRequest.
-func (mirror *Mirror) AddInputs(load Operation, page *pb.ExternalInputList) {
-	mirror.values.inputs.addPage(inputTarget{mirror.board, load.IDs}, page)
-}
-
-// finishInputs precedes the first derivation of an idle step.
-func (mirror *Mirror) finishInputs(load Operation) {
-	if mirror.GetInputsRequest(load) != nil {
-		panic("the driver has not read the run's inputs")
-	}
-	board, table := mirror.board, &mirror.values.inputs
-	for agent, cursor := range table.cursors {
-		if cursor.Step > 0 && board.IsLiving(agent) {
-			board.WakeAt(agent, board.GetClock(agent)+1)
-		}
-	}
-	if table.isIncomplete() || hasOwnStepCap(load.Mirror.Spec) {
-		board.SetStepCap(board.GetHighestClock())
-	}
+func (table *inputTable) discardRecipients(lowestClock world.Step) {
+	maps.DeleteFunc(table.recipients, func(step world.Step, _ map[string]bool) bool { return step <= lowestClock })
 }
 
 // advanceInputTable follows new progress, and each change of the table.
 func (core *Core) advanceInputTable(run *activeRun) {
 	load, table := run.load, &run.load.values.inputs
 	lowestClock, windowSteps := load.board.GetLowestSavedClock(), load.getInputTarget().getWindowSteps()
-	maps.DeleteFunc(table.recipients, func(step world.Step, _ map[string]bool) bool { return step <= lowestClock })
+	table.discardRecipients(lowestClock)
 	if !table.isIncomplete() || table.isReading || table.knownStep > lowestClock+windowSteps {
 		return
 	}

@@ -133,6 +133,8 @@ func (mirror *Mirror) addUpdate(update boardUpdate) {
 		if mismatch := update.applyTo(mirror.board); mismatch != "" {
 			cause := fmt.Sprintf("shard %d %s", update.Agent.GetShard(len(mirror.shards)), mismatch)
 			mirror.inconsistency = &Inconsistency{Cause: cause, CommonStep: mirror.board.GetLowestSavedClock()}
+		} else if update.id != "" {
+			mirror.values.inputs.wakeAfterStep(mirror.board, &update)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func TestTakeMirror_WaitsUntilEveryFeedReportsTheGeneration(t *testing.T) {
 		}
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
-			_, err := startFeeder(t.Context(), 1, config, follow).takeMirror(t.Context(), generation)
+			_, err := startFeeder(t.Context(), 1, config, follow, nil).takeMirror(t.Context(), generation)
 			require.NoError(t, err, name)
 			require.Equal(t, lag, time.Since(startTime), name)
 		})

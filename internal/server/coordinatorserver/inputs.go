@@ -40,15 +40,16 @@ func (service *Service) SendInput(ctx context.Context, request *pb.SendInputRequ
 }
 
 // readMirrorInputs must precede Mirror.Finish.
-func (driver *driver) readMirrorInputs(
-	ctx context.Context, mirror *coordinator.Mirror, load coordinator.Operation,
+func readMirrorInputs(
+	mirror *coordinator.Mirror, load coordinator.Operation,
+	read func(*pb.ReadInputsRequest) (*pb.ExternalInputList, error),
 ) error {
 	for request := mirror.GetInputsRequest(load); request != nil; request = mirror.GetInputsRequest(load) {
-		page, err := driver.cluster.ReadInputs(ctx, request)
+		page, err := read(request)
 		if err != nil {
 			return err
 		}
-		mirror.AddInputs(load, page)
+		mirror.AddInputs(load, request, page)
 	}
 	return nil
 }

@@ -26,8 +26,8 @@ type mirrorFeeder struct {
 	stop context.CancelCauseFunc
 	// lastStep is that of the Mirror's spec.
 	lastStep int32
-	// ids is set for a standby, so that the takeover need not read them.
-	ids []string
+	// standby is nil in a load.
+	standby *standbySource
 	// takeMirror sends the generation that the Mirror must reach.
 	generation chan uint64
 	caughtUp   chan *coordinator.Mirror
@@ -40,10 +40,10 @@ type feedMessage struct {
 }
 
 func startFeeder(
-	ctx context.Context, uid world.RunUID, config coordinator.MirrorConfig, follow followFunc,
+	ctx context.Context, uid world.RunUID, config coordinator.MirrorConfig, follow followFunc, standby *standbySource,
 ) *mirrorFeeder {
 	feeder := &mirrorFeeder{generation: make(chan uint64, 1), caughtUp: make(chan *coordinator.Mirror)}
-	feeder.lastStep = config.Spec.GetSteps()
+	feeder.lastStep, feeder.standby = config.Spec.GetSteps(), standby
 	feeder.ctx, feeder.stop = context.WithCancelCause(ctx)
 	go func() { feeder.stop(feeder.feedMirror(uid, config, follow)) }()
 	return feeder
@@ -83,6 +83,7 @@ func (feeder *mirrorFeeder) feedMirror(
 		}
 		switch {
 		case generation == 0:
+			feeder.standby.readInputs(uid, mirror)
 		case mirror.IsCaughtUp(generation):
 			return sendValue(feeder.ctx, feeder.caughtUp, mirror)
 		case config.Generation == 0 && time.Since(advanceTime) > standbyTimeout:

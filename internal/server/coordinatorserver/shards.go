@@ -148,13 +148,15 @@ func (driver *driver) loadRun(ctx context.Context, request coordinator.Operation
 	generation := request.Mirror.Generation
 	mirror := driver.standbys.takeMirror(ctx, request.Run, generation)
 	if mirror == nil {
-		feeder := startFeeder(ctx, request.Run, request.Mirror, driver.cluster.FollowShard)
+		feeder := startFeeder(ctx, request.Run, request.Mirror, driver.cluster.FollowShard, nil)
 		mirror, err = feeder.takeMirror(ctx, generation)
 		if err != nil {
 			return nil, err
 		}
 	}
-	if err := driver.readMirrorInputs(ctx, mirror, request); err != nil {
+	if err := readMirrorInputs(mirror, request, func(request *pb.ReadInputsRequest) (*pb.ExternalInputList, error) {
+		return driver.cluster.ReadInputs(ctx, request)
+	}); err != nil {
 		return nil, err
 	}
 	return mirror, mirror.Finish(request)

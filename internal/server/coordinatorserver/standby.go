@@ -2,6 +2,7 @@ package coordinatorserver
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -27,6 +28,20 @@ type standbySet struct {
 	feeders sync.Map
 }
 
+// standbySource has what a takeover then need not read.
+type standbySource struct {
+	ids []string
+	// localStore is this server's of shard 0. The standby's inputs are valid only as long as it is.
+	localStore *store.Store
+}
+
+// readInputs leaves to a later call, or to the takeover, what the store cannot serve yet. source may be nil.
+func (source *standbySource) readInputs(uid world.RunUID, mirror *coordinator.Mirror) {
+	if source != nil {
+		_ = readMirrorInputs(mirror, coordinator.Operation{Run: uid, IDs: source.ids}, source.localStore.ReadInputs)
+	}
+}
+
 func (set *standbySet) followRoster(ctx context.Context) {
 	for contexts.Sleep(ctx, rosterPollInterval) {
 		localStore, ok := set.group.GetStateMachine()
@@ -36,9 +51,14 @@ func (set *standbySet) followRoster(ctx context.Context) {
 		}
 		if roster, err := localStore.GetRoster(); err == nil {
 			set.removeFeeders(roster)
-			set.addFeeders(ctx, roster)
+			set.addFeeders(ctx, roster, localStore)
 		}
 	}
+}
+
+func (set *standbySet) hasStoreOf(feeder *mirrorFeeder) bool {
+	localStore, ok := set.group.GetStateMachine()
+	return ok && localStore == feeder.standby.localStore
 }
 
 // removeFeeders removes those that have failed or are no longer listed.
@@ -48,7 +68,8 @@ func (set *standbySet) removeFeeders(roster *pb.Roster) {
 		isListed := func(run *pb.Run) bool {
 			return uid == world.RunUID(run.GetUid()) && feeder.lastStep == run.GetSpec().GetSteps()
 		}
-		isNeeded := feeder.ctx.Err() == nil && slices.ContainsFunc(roster.GetStandbyRuns(), isListed)
+		isNeeded := feeder.ctx.Err() == nil && set.hasStoreOf(feeder) &&
+			slices.ContainsFunc(roster.GetStandbyRuns(), isListed)
 		if !isNeeded && set.feeders.CompareAndDelete(uid, feeder) {
 			slog.Info("standby stopped", "run_uid", uid, "cause", context.Cause(feeder.ctx))
 			feeder.stop(nil)
@@ -56,7 +77,7 @@ func (set *standbySet) removeFeeders(roster *pb.Roster) {
 	}
 }
 
-func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
+func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster, localStore *store.Store) {
 	for _, run := range roster.GetStandbyRuns() {
 		uid := world.RunUID(run.GetUid())
 		if _, exists := set.feeders.Load(uid); exists {
@@ -74,27 +95,30 @@ func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
 			minStep := world.Step(progress.GetMinStep())
 			config := coordinator.NewStandbyConfig(roster, run, shardCount, minStep, set.tuning.PathPolicy)
 			config.Execution = set.tuning.getExecution()
-			feeder := startFeeder(ctx, uid, config, set.cluster.FollowReplica)
-			feeder.ids = ids
-			set.feeders.Store(uid, feeder)
+			source := &standbySource{ids, localStore}
+			set.feeders.Store(uid, startFeeder(ctx, uid, config, set.cluster.FollowReplica, source))
 		}
 	}
 }
 
 func (set *standbySet) getAgentIDs(ctx context.Context, uid world.RunUID) ([]string, error) {
 	if feeder, exists := set.feeders.Load(uid); exists {
-		return feeder.(*mirrorFeeder).ids, nil
+		return feeder.(*mirrorFeeder).standby.ids, nil
 	}
 	return set.cluster.GetAgentIDs(ctx, uid)
 }
 
 // takeMirror returns the run's standby once it has caught up with generation, or else nil.
 func (set *standbySet) takeMirror(ctx context.Context, uid world.RunUID, generation uint64) *coordinator.Mirror {
-	feeder, exists := set.feeders.LoadAndDelete(uid)
+	value, exists := set.feeders.LoadAndDelete(uid)
 	if !exists {
 		return nil
 	}
-	mirror, err := feeder.(*mirrorFeeder).takeMirror(ctx, generation)
+	feeder := value.(*mirrorFeeder)
+	mirror, err := feeder.takeMirror(ctx, generation)
+	if err == nil && !set.hasStoreOf(feeder) {
+		mirror, err = nil, errors.New("the local store of shard 0 was replaced")
+	}
 	if err != nil {
 		slog.Warn("the standby is unusable; loading the run from its shards", "run_uid", uid, "cause", err)
 	}
