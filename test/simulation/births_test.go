@@ -9,7 +9,7 @@ import (
 var birthSeedCount = flag.Uint64("birth-seed-count", 40, "the number of seeds with births")
 
 func TestSeedsWithBirths(t *testing.T) {
-	runSeeds(t, firstBirthSeed+*firstSeed, *birthSeedCount, faults, slices.Concat(commonEvents, []string{
+	runCoveringSeeds(t, firstBirthSeed+*firstSeed, *birthSeedCount, faults, slices.Concat(commonEvents, []string{
 		birthEvent, removalEvent, reusedIndexEvent, extinctionEvent, unsavedNameEvent, passedNameEvent,
 		failedNameEvent, string(messageWake), string(arrivalWake),
 		string(selectionWake), deliveryEvent, inboxReadEvent, fastMoveEvent, followedEvent, carriedMessageEvent,

@@ -9,7 +9,7 @@ import (
 var guessSeedCount = flag.Uint64("guess-seed-count", 30, "the number of seeds with guessed inboxes")
 
 func TestSeedsWithGuesses(t *testing.T) {
-	runSeeds(t, firstGuessSeed+*firstSeed, *guessSeedCount, faults, slices.Concat(commonEvents, []string{
+	runCoveringSeeds(t, firstGuessSeed+*firstSeed, *guessSeedCount, faults, slices.Concat(commonEvents, []string{
 		guessEvent, confirmedGuessEvent, canceledGuessEvent, recheckedGuessEvent, wokenGuessEvent, string(messageWake),
 		birthEvent, inboxReadEvent, fastMoveEvent,
 	}))

@@ -124,8 +124,26 @@ func TestSeedsWithRemoteEffects(t *testing.T) {
 // seedSemaphore limits the running seeds of all kinds. Kinds overlap, so that no core waits for the last seed of one.
 var seedSemaphore = make(chan struct{}, runtime.GOMAXPROCS(0))
 
-// runSeeds requires that 200 or more seeds reach all of faults and expectedEvents.
-func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEvents []string) {
+// runCoveringSeeds is runSeeds, but with long tests it adds seeds until all of faults and expectedEvents are reached.
+func runCoveringSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEvents []string) {
+	t.Parallel()
+	const batchSize, maxSeedCount = 10, 400
+	missing, counts := slices.Clone(expectedEvents), runSeeds(t, first, seedCount, faults, expectedEvents)
+	for _, fault := range faults {
+		missing = append(missing, fault.name)
+	}
+	// A single seed is being reproduced.
+	for ; seedCount >= batchSize && longtest.IsEnabled() && !testing.Short() && !t.Failed(); seedCount += batchSize {
+		if missing = slices.DeleteFunc(missing, func(name string) bool { return counts[name] > 0 }); len(missing) == 0 {
+			return
+		}
+		require.Less(t, seedCount, uint64(maxSeedCount), "no seed reached %q", missing)
+		counts = runSeeds(t, first+seedCount, batchSize, nil, nil)
+	}
+}
+
+// runSeeds requires that 200 or more seeds reach all of faults and expectedEvents. It returns the counts of events.
+func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEvents []string) map[string]int {
 	var mutex sync.Mutex
 	counts, seedCounts := map[string]int{}, map[string]int{}
 	var group sync.WaitGroup
@@ -157,6 +175,7 @@ func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEve
 			reportRareEvent(t, fault.name, seedCounts[fault.name])
 		}
 	}
+	return counts
 }
 
 // reportRareEvent names a required event that no seed may reach after the next change of the product.
