@@ -86,7 +86,10 @@ may name a child that only the origin has. Such a name needs the fork's lowest c
 that step or a later one is answered, since a miss would cost a call. Inboxes are read one at a time, but only if the scan has seen a message to that id.
 
 **`plan`** gives each agent of a trace an index, which it reuses after `max_skew` + 2 steps, and replays births on the real scoreboard. For the stub's
-town it runs the lockstep reference, because the generator that builds no requests knows only a fixed population.
+town it runs the lockstep reference, because the generator that builds no requests knows only a fixed population. Beyond the pilot, the population's change in
+each half of the pilot's length is a constant multiple of the previous one. A line would miss exponential growth, and an exponential would turn a
+population that levels off into `max_agents`; this one rule has both, and decay. A change within three standard errors of a random walk is no trend. It cannot foresee a cycle
+or a limit that the pilot has not approached. Calls follow the population, and a step's time is the larger of the pilot's critical path and its work over the slots.
 
 ## What the tests found
 
@@ -145,7 +148,7 @@ A fork spreads the agents again.
 
 | Gap | Note |
 | --- | --- |
-| `plan` and `bench` | They report no snapshot lag, and `bench` neither dispatch latency nor `verify`'s rate. The lower bound breaks ties under `max_neighbors` by index. A plan does not extrapolate a population's growth. |
+| `plan` and `bench` | They report no snapshot lag, and `bench` neither dispatch latency nor `verify`'s rate. The lower bound breaks ties under `max_neighbors` by index. |
 | Balance | A town that descends from few agents uses few shards. A restore could spread the children that are born below the load's first step. |
 | Index limit | The run pauses once a shard has 10^7 / shard count indexes. No test reaches that. |
 | Cost of history | A fork lists its origin's ids, and `verify` its names, by reading from the first step. A replica loads 8 bytes for each life. |

@@ -44,7 +44,16 @@ many steps. The critical path of 120 steps, computed with the example's latencie
 
 So the graph sets the speed, and on an idle machine the scheduler reaches 0.93 of the bound. The target of 8x was missed with both graphs. With 20 sources no scheduler
 can reach it without extra calls. With 10 it needs a run on an idle machine; the times include the cluster's start and a first call for every user.
-Prediction might pass the bound, since half of the visits post nothing, but was not tried.
+
+`BenchmarkFeed` in the planner later ran the real scheduler in virtual time on 1,000 slots, with the example's distributions and three other draws of each graph:
+
+| Sources | Bound | Scheduler | With a prediction budget of 0.25 |
+| --- | --- | --- | --- |
+| Up to 20 | 6.63, 6.09, 6.71 | 6.58, 6.05, 6.64 | 7.25, 6.88, 6.97 |
+| Up to 10 | 9.82, 8.36, 9.37 | 9.59, 8.24, 9.24 | 9.58, 8.38, 9.38 |
+
+The scheduler is at 0.98 to 0.99 of the bound. Prediction passes it by up to 13%, for 5% more calls, since half of the visits post nothing. It cannot reach 8x either:
+a predicted result feeds no other call, and the chains run through the popular users. The example keeps its 20 sources.
 
 ## The plan's baseline
 

@@ -64,6 +64,9 @@ records, so the backup first reads the clocks, then the inputs, and then only th
 so saved steps stay valid in a load, a backup and a read. Raising it beyond that loads the run again. The pace counts from a step's first
 call or derivation, and not from a schedule, so a town that was held up does not rush afterwards.
 
+**`plan`** needs no inputs in its scoreboard. An input is known before its step, so the trace ends the idle period there. A pilot's inputs count as typical, unless the scenario
+lists other ones, which is refused.
+
 ## What the tests found
 
 The simulation adds inputs and changing limits to every other kind of seed, and catches 13 planted bugs. The first 330 seeds found only
