@@ -94,6 +94,24 @@ machine. So the first inbox read after a start costs about 0.16 s for each milli
 
 A planted bug that skips the comparison was not caught within a few minutes of seeds, so I dropped it. Unit tests cover each period and carried messages.
 
+## A single key that is lost with its digest
+
+A run's name, an input's index entry or any other single key looked absent then, and an overwritten one showed its previous value.
+
+| Option | Why not, or cost |
+| --- | --- |
+| One total of all such digests | A run can have 10^7 inputs with three or four keys each. The first read after every flush would sum them all. |
+| A total for each range of steps | The index by agent is not ordered by step, so a range would not be one scan. |
+| Sums of small ranges in memory only | A start or a failover would read every input's digests. |
+| A total of the keys without their values | It needs no old digest, but misses a value that reverts together with its digest. |
+| **A stored tree of sums with three levels** | A commit reads the old digest and totals, unless it has them in memory. |
+
+I had rejected reads in a commit, because a damaged block would fail updates that are already published. The commit now writes a malformed total
+instead, which fails its readers until the repair computes it again. Carried messages moved from the run's total into the tree, which deleted their
+special case. A lost digest or total alone is restored without a peer, since the level above confirms the content.
+
+Request ids are stored in little endian, because clients may count them up, and would otherwise put all of them into one range.
+
 ## Backups
 
 A backup needed no new format. Its scan now verifies what it reads, and the file's own checksums and its cut verify the rest.
@@ -153,8 +171,8 @@ With the digests themselves, the code has grown by 293 lines.
 
 ## Limits
 
-- A metadata key that is lost together with its digest is in no total, and is a known issue. Such keys are overwritten, so a total would
-  make `Apply` read each old digest.
+- If a range total differs and no peer has the same applied index, the repair falls back to a peer's checkpoint. A store without peers then fails
+  every read below that total, such as all lookups by name, because it cannot tell which key it lacks.
 - A replica that applies the log wrongly, as after a bit flip in memory before the hash, has matching digests. The comparison of replicas would
   have found that. The simulation still compares replicas key by key, which guards against a nondeterministic `Apply`.
 - Content that was wrong before the upgrade is served if a majority has it, or if damage that no replica can repair prevents the comparison.

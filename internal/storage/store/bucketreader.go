@@ -38,6 +38,7 @@ func (bucket *bucketState) getMismatch() error {
 
 // bucketReader reads buckets together with their digests, from one snapshot.
 type bucketReader struct {
+	store            *Store
 	content, digests *pebble.Iterator
 	// migration is that of the snapshot, or nil.
 	migration *pb.DigestMigration
@@ -51,7 +52,7 @@ type bucketReader struct {
 
 // useBucketReader reads the same state as snapshot, or if that is nil, a new one without the write buffer.
 func (store *Store) useBucketReader(snapshot *pebble.Iterator, use func(*bucketReader) error) (err error) {
-	reader := new(bucketReader)
+	reader := &bucketReader{store: store}
 	if snapshot == nil {
 		reader.content, err = store.database.NewIter(nil)
 	} else {
@@ -78,8 +79,11 @@ func (store *Store) useBucketReader(snapshot *pebble.Iterator, use func(*bucketR
 // visitBuckets passes each bucket that has a key or a digest to visit, until that fails. keys holds whole buckets of
 // one prefix. The argument of visit is reused.
 func (reader *bucketReader) visitBuckets(keys pebble.KeyRange, visit func(*bucketState) error) error {
-	if keys.Start[0] == prefixTotal {
+	switch keys.Start[0] {
+	case prefixTotal:
 		return reader.visitTotals(keys, visit)
+	case prefixRangeTotal:
+		return reader.visitRangeTotals(keys, visit)
 	}
 	content, digests, digestKeys := reader.content, reader.digests, makeDigestRange(keys)
 	content.SetBounds(keys.Start, keys.End)

@@ -107,8 +107,11 @@ func (s *salvager) repairBucket(name []byte) error {
 	if err := cmp.Or(s.store.commitBuffer(), repair.readOwnKeys()); err != nil || repair.state.getMismatch() == nil {
 		return err
 	}
-	if name[0] == prefixTotal {
+	switch name[0] {
+	case prefixTotal:
 		return repair.repairTotal()
+	case prefixRangeTotal:
+		return repair.repairRangeTotal()
 	}
 	content, err := repair.copyVerifiedKeys()
 	if isUnreadable(err) && repair.state.hasDigest { // The bucket may also keep the store from loading its clocks.

@@ -46,15 +46,31 @@ func (d digest) appendTo(buffer []byte) []byte {
 
 // readDigest returns the digest at the iterator.
 func readDigest(iterator *pebble.Iterator) (digest, error) {
-	payload, err := readValue(iterator)
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return digest{}, err
+	}
+	return decodeDigest(iterator.Key(), value)
+}
+
+func decodeDigest(key, value []byte) (digest, error) {
+	payload, err := decodeValue(key, value)
 	if err != nil {
 		return digest{}, err
 	}
 	keyCount, size := binary.Uvarint(payload[min(8, len(payload)):])
 	if size <= 0 || 8+size != len(payload) {
-		return digest{}, newContentError(iterator.Key(), "the digest with key %x is malformed", iterator.Key())
+		return digest{}, newContentError(key, "the digest with key %x is malformed", key)
 	}
 	return digest{keyCount, binary.LittleEndian.Uint64(payload)}, nil
+}
+
+// seekDigest changes the bounds of iterator.
+func seekDigest(iterator *pebble.Iterator, digestKey []byte) (digest, error) {
+	if iterator.SetBounds(digestKey, makeNextKey(digestKey)); iterator.First() {
+		return readDigest(iterator)
+	}
+	return digest{}, iterator.Error()
 }
 
 func readStoredDigest(database *pebble.DB, digestKey []byte) (value digest, err error) {

@@ -109,6 +109,8 @@ func (store *Store) migratePart(maxBytes int64) error {
 		mailboxes, mismatches := digestTable{}, []error(nil)
 		migrateBucket := func(bucket *bucketState) error {
 			switch prefix, firstPrefix := bucket.name[0], ranges[0].Start[0]; {
+			case prefix == prefixRangeTotal: // addRangeTotals maintains them from the first digest on.
+				return nil
 			case firstPrefix < prefixMessage && prefix >= prefixMessage: // They need the digests of earlier batches.
 				header.DigestMigration.Cursor = []byte{prefixMessage}
 				return errLimitReached
@@ -132,7 +134,7 @@ func (store *Store) migratePart(maxBytes int64) error {
 			return err
 		})
 		if err == nil || errors.Is(err, errLimitReached) {
-			err = writeMessage(batch, []byte{prefixHeader}, header)
+			err = cmp.Or(store.addRangeTotals(batch), writeMessage(batch, []byte{prefixHeader}, header))
 		}
 		if err == nil {
 			err = batch.Commit(pebble.NoSync)
@@ -194,7 +196,7 @@ func (store *Store) sumDigests(iterator *pebble.Iterator) (sum uint64, err error
 				return 0, err
 			}
 			// A pb.StoredRun depends on the release that applied each entry, and replicas are upgraded at any index.
-			if makeContentKey(iterator.Key())[0] == prefixRun {
+			if prefix := makeContentKey(iterator.Key())[0]; prefix == prefixRun || prefix == prefixRangeTotal {
 				payload = nil
 			}
 			sum += hashEntry(iterator.Key(), payload).hashSum

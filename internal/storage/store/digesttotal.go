@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,12 +13,10 @@ import (
 )
 
 // A bucket that loses all its keys together with its digest looks empty. So each run has a total: the sum of the
-// digests of its larger buckets and its carried messages. It is stored and verified as the digest of a keyless bucket
-// with prefixTotal.
+// digests of its buckets of several keys. It is stored and verified as the digest of a keyless bucket with prefixTotal.
 
 // listTotaledRanges omits the messages of the periods below firstStep.
-func listTotaledRanges(uid world.RunUID, firstStep world.Step) []pebble.KeyRange {
-	ranges := []pebble.KeyRange{makeRunRange(prefixCarried, uid)}
+func listTotaledRanges(uid world.RunUID, firstStep world.Step) (ranges []pebble.KeyRange) {
 	for _, prefix := range bucketPrefixes {
 		keys := makeRunRange(prefix, uid)
 		if prefix == prefixMessage {
@@ -83,9 +80,7 @@ func (reader *bucketReader) visitTotals(keys pebble.KeyRange, visit func(*bucket
 
 // readTotal omits the messages of the periods below firstStep from the computed sum.
 func readTotal(snapshot *pebble.Iterator, uid world.RunUID, firstStep world.Step, total *bucketState) (err error) {
-	if snapshot.SetBounds(makeTotalKey(uid), makeNextKey(makeTotalKey(uid))); snapshot.First() {
-		total.stored, total.digestErr = readDigest(snapshot)
-	}
+	total.stored, total.digestErr = seekDigest(snapshot, makeTotalKey(uid))
 	if err = snapshot.Error(); err == nil {
 		total.computed, err = sumDigestRanges(snapshot, listTotaledRanges(uid, firstStep)...)
 	}
@@ -95,18 +90,16 @@ func readTotal(snapshot *pebble.Iterator, uid world.RunUID, firstStep world.Step
 // verifyMessageDigests shows that the run has lost no digest of messages, so that an absent one means an empty bucket.
 // It reads them again only once their files have been rewritten, and those of a finished period only once its own have.
 func (store *Store) verifyMessageDigests(run *run) error {
+	if err := store.verifyRangeTotals(makeRunRange(prefixCarried, run.uid)); err != nil {
+		return err
+	}
 	run.totalMutex.Lock()
 	defer run.totalMutex.Unlock()
-	var results []*atomic.Pointer[digest]
-	for _, prefix := range []byte{prefixMessage, prefixCarried} {
-		name := makeDigestKey(appendRunKey(nil, prefix, run.uid))
-		if store.verified.findSum(name, run.rewindGeneration) == nil && store.hasDigestsBelow(finalCursor) {
-			results = append(results, store.verified.addRange(name, run.rewindGeneration))
-		}
-	}
-	if len(results) == 0 {
+	name := appendRunKey(nil, prefixMessageDigest, run.uid)
+	if store.verified.findSum(name, run.rewindGeneration) != nil || !store.hasDigestsBelow(finalCursor) {
 		return nil
 	}
+	result := store.verified.addRange(name, run.rewindGeneration)
 	return useIterator(store.database, pebble.KeyRange{}, func(snapshot *pebble.Iterator) error {
 		total := &bucketState{name: appendRunKey(nil, prefixTotal, run.uid), hasDigest: true}
 		finished, end, err := store.sumFinishedPeriods(snapshot, run.uid)
@@ -115,9 +108,7 @@ func (store *Store) verifyMessageDigests(run *run) error {
 		if err := cmp.Or(err, total.getMismatch()); err != nil {
 			return err
 		}
-		for _, result := range results {
-			result.Store(&total.computed)
-		}
+		result.Store(&total.computed)
 		return nil
 	})
 }

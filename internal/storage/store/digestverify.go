@@ -35,7 +35,10 @@ func (reader *bucketReader) verifyRange(keys pebble.KeyRange) error {
 	if keys.End = limitToDigests(reader.migration, keys.End); bytes.Compare(keys.Start, keys.End) >= 0 {
 		return nil
 	}
-	return reader.visitBuckets(keys, (*bucketState).getMismatch)
+	if err := reader.visitBuckets(keys, (*bucketState).getMismatch); err != nil {
+		return err
+	}
+	return reader.store.verifyRangeTotals(keys)
 }
 
 // readVerifiedMessage is readMessage for a key that is a bucket of its own.

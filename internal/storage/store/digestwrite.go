@@ -138,6 +138,7 @@ func (store *Store) queueDigests(run *run) error {
 // empty write buffer.
 func (store *Store) resetDigestCaches() {
 	store.verified.removeAll()
+	store.knownDigests = nil
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	for _, entry := range store.runs {

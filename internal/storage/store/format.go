@@ -34,6 +34,7 @@ const (
 	prefixAccess     = 'q' // + accessToken, id: pb.Token; + accessRevocation, id: empty
 	prefixRecord     = 'r' // + run UID, step, agent, and for a span its length in one byte: world.Record
 	prefixSummary    = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
+	prefixRangeTotal = 't' // + level, start of a key: occurs only after prefixDigest, with a sum (rangetotal.go)
 	prefixMessage    = 'u' // + run UID, first step of the period, recipient, step, sender, send index: the body
 
 	prefixRecordDigest  = 'v' // + run UID, step: the digest of the records and spans that begin at the step

@@ -18,7 +18,7 @@ import (
 // own, so a read verifies exactly the keys that it passes. These bytes follow prefixInputIndex and the run's UID.
 const (
 	inputsByAgent   = 1 // + length of the id (1 byte), id, step, index: empty
-	inputsByRequest = 2 // + request id: the index
+	inputsByRequest = 2 // + request id (little endian, so that consecutive ids are in different ranges): the index
 	inputsByStep    = 3 // + step as in pb.RecipientSelection, id: empty
 )
 
@@ -42,11 +42,33 @@ func makeAgentInputKey(uid world.RunUID, id string, input world.InputKey) []byte
 }
 
 func makeInputRequestKey(uid world.RunUID, requestID uint64) []byte {
-	return binary.BigEndian.AppendUint64(makeInputIndexPrefix(uid, inputsByRequest), requestID)
+	return binary.LittleEndian.AppendUint64(makeInputIndexPrefix(uid, inputsByRequest), requestID)
 }
 
 func makeRecipientKey(uid world.RunUID, step int32, id string) []byte {
 	return append(binary.BigEndian.AppendUint32(makeInputIndexPrefix(uid, inputsByStep), uint32(step)), id...)
+}
+
+// hasInputIndex reports whether key ends in the index of an input, and so is written only once.
+func hasInputIndex(key []byte) bool {
+	return key[0] == prefixInput ||
+		key[0] == prefixInputIndex && len(key) > runKeyBytes && key[runKeyBytes] == inputsByAgent
+}
+
+// getInputRangeBytes divides the largest list of inputs into at most about 2^16 ranges, or one for each agent or step.
+func getInputRangeBytes(key []byte) int {
+	const kindKeyBytes = runKeyBytes + 1
+	switch {
+	case key[0] == prefixInput:
+		return runKeyBytes + 3
+	case len(key) <= kindKeyBytes:
+		return len(key)
+	case key[runKeyBytes] == inputsByAgent:
+		return kindKeyBytes + 1 + int(key[kindKeyBytes])
+	case key[runKeyBytes] == inputsByRequest:
+		return kindKeyBytes + 2
+	}
+	return kindKeyBytes + 4
 }
 
 func (store *Store) validateInputs(command *pb.PutInputs) error {
@@ -155,16 +177,18 @@ func (reader *inputReader) visitKeys(start, end []byte, visit func(key, payload 
 		payload = append(payload[:0], value...)
 		return nil
 	}
-	err := reader.buckets.visitBuckets(pebble.KeyRange{Start: start, End: end}, func(bucket *bucketState) error {
+	passed := pebble.KeyRange{Start: start, End: end}
+	err := reader.buckets.visitBuckets(passed, func(bucket *bucketState) error {
 		if err := bucket.getMismatch(); err != nil || visit(bucket.name, payload) {
 			return err
 		}
+		passed.End = makeNextKey(bucket.name)
 		return errPageEnd
 	})
-	if errors.Is(err, errPageEnd) {
-		return nil
+	if err != nil && !errors.Is(err, errPageEnd) {
+		return err
 	}
-	return err
+	return reader.buckets.store.verifyRangeTotals(passed)
 }
 
 func (reader *inputReader) hasRoom(entryBytes int) bool {
@@ -173,8 +197,7 @@ func (reader *inputReader) hasRoom(entryBytes int) bool {
 	return !reader.list.IsTruncated
 }
 
-// readRange appends the inputs from first to end, exclusive. The list has no gaps, so it also finds one that is lost
-// together with its digest.
+// readRange appends the inputs from first to end, exclusive.
 func (reader *inputReader) readRange(first, end int32, hasRoom func(entryBytes int) bool) error {
 	var decodeErr error
 	next, list := first, reader.list

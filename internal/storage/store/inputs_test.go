@@ -12,7 +12,6 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 )
 
 func makePutInputs(firstIndex int32, inputs ...*pb.ExternalInput) *pb.Command {
@@ -130,13 +129,9 @@ func TestReadInputs_OmitsNoInputThatIsLostTogetherWithItsDigest(t *testing.T) {
 			store := openWithInputs(t)
 			loseBucket(t, store, read.key)
 			_, err := store.ReadInputs(read.request)
-			if read.key[0] == prefixInputIndex {
-				require.ErrorIs(knownbug.ExpectFailure(t), err, datadir.ErrCorrupt)
-			}
 			require.ErrorIs(t, err, datadir.ErrCorrupt)
-			require.NoError(t, store.Repair(t.Context(), listPeers(openWithInputs(t))))
-			_, err = store.ReadInputs(read.request)
-			require.NoError(knownbug.ExpectFailure(t), err)
+			requireRepair(t, store, openWithInputs(t))
+			requireInputs(t, store, read.request, read.expected)
 		})
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/world"
-	"outstep/test/fixtures/knownbug"
 )
 
 // loseBucket has the effect of a flush that drops the bucket of key and its digest.
@@ -112,5 +111,6 @@ func TestGetRun_DeniesNoRunWhoseNameIsLostTogetherWithItsDigest(t *testing.T) {
 	store := openWithEveryPrefix(t)
 	loseBucket(t, store, makeNameKey("town", testUID))
 	_, err := store.GetRun("town")
-	require.NotErrorIs(knownbug.ExpectFailure(t), err, ErrRunNotFound)
+	require.NotErrorIs(t, err, ErrRunNotFound)
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
 }

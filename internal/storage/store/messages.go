@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -90,44 +89,15 @@ func (queue *writeQueue) flushMessages(batch *pebble.Batch) error {
 	return nil
 }
 
-// stageMessages replaces a message that an earlier attempt has staged, also in the run's total. The write buffer
-// never has one.
-func (update *update) stageMessages(run *run, messages []*pb.Message) error {
-	if len(messages) == 0 {
-		return nil
-	}
-	if update.stagedDigests == nil {
-		update.stagedDigests = map[string]digest{}
-	}
-	digestKeys := makeDigestRange(makeRunRange(prefixCarried, run.uid))
-	return useIterator(update.store.database, digestKeys, func(digests *pebble.Iterator) (err error) {
-		for index := 0; index < len(messages) && err == nil; index++ {
-			err = update.stageMessage(run, messages[index], digests)
+// stageMessages replaces a message that an earlier attempt has staged.
+func (update *update) stageMessages(run *run, messages []*pb.Message) (err error) {
+	for _, message := range messages {
+		if key := convertMailboxKey(message.GetKey()); run.hasAgent(key.recipient) && key.Step <= run.firstStep {
+			err = cmp.Or(err, writeMessage(update.batch, appendMessageKey(nil, prefixCarried, run.uid, key),
+				&pb.Message{From: message.GetFrom(), Body: message.GetBody()}))
 		}
-		return err
-	})
-}
-
-func (update *update) stageMessage(run *run, message *pb.Message, digests *pebble.Iterator) (err error) {
-	key := convertMailboxKey(message.GetKey())
-	if !run.hasAgent(key.recipient) || key.Step > run.firstStep {
-		return nil
 	}
-	storedKey := appendMessageKey(nil, prefixCarried, run.uid, key)
-	previous, isInBatch := update.stagedDigests[string(storedKey)]
-	digestKey := makeDigestKey(storedKey)
-	if !isInBatch && digests.SeekGE(digestKey) && bytes.Equal(digests.Key(), digestKey) {
-		previous, err = readDigest(digests)
-	}
-	value := &pb.Message{From: message.GetFrom(), Body: message.GetBody()}
-	payload, encodingErr := proto.MarshalOptions{Deterministic: true}.Marshal(value)
-	if err := cmp.Or(err, digests.Error(), encodingErr); err != nil {
-		return err
-	}
-	staged := hashEntry(storedKey, payload)
-	update.stagedDigests[string(storedKey)] = staged
-	run.pending.digests.changes.addDigest(makeTotalID(run.uid), staged.subtract(previous))
-	return writeValue(update.batch, storedKey, payload)
+	return err
 }
 
 func (store *Store) validateCarriedMessages(messages []*pb.Message) error {
@@ -310,7 +280,7 @@ func (store *Store) sendCarriedKeys(run *run, send func(*pb.FollowResponse) erro
 		}
 		err := store.readRun(run, noSteps, func(database *pebble.DB) error {
 			if len(keys.Start) == runKeyBytes { // The first chunk.
-				if err := cmp.Or(store.verifyKeys(keys), store.verifyMessageDigests(run)); err != nil {
+				if err := store.verifyKeys(keys); err != nil {
 					return err
 				}
 			}

@@ -46,8 +46,12 @@ func (store *Store) ReadPage(request *pb.PageRequest) (*pb.Page, error) {
 }
 
 func (store *Store) verifyPage(snapshot *pebble.Iterator, start []byte, page *pb.Page) error {
-	keys := pebble.KeyRange{Start: start, End: page.GetEnd()}
-	return store.verifyReadKeys(snapshot, page.GetRun().GetRewindGeneration(), listBucketRanges(keys)...)
+	ranges := listBucketRanges(pebble.KeyRange{Start: start, End: page.GetEnd()})
+	err := store.verifyReadKeys(snapshot, page.GetRun().GetRewindGeneration(), ranges...)
+	for index := 0; index < len(ranges) && err == nil; index++ {
+		err = store.verifyRangeTotals(ranges[index])
+	}
+	return err
 }
 
 // cutAtWrongValue ends page before the first value whose checksum is wrong, and fails if none remains.

@@ -174,6 +174,8 @@ func (lostSectionError) Unwrap() error { return datadir.ErrCorrupt }
 func describeKey(key []byte) string {
 	key = makeContentKey(key)
 	switch {
+	case key[0] == prefixRangeTotal && len(key) > totalHeaderBytes:
+		return describeKey(key[totalHeaderBytes:])
 	case len(key) == runKeyBytes && key[0] == prefixTotal:
 		return fmt.Sprint("the whole of the run with UID ", decodeTrailingUID(key))
 	case len(key) >= runKeyBytes && (key[0] == prefixInput || key[0] == prefixInputIndex):

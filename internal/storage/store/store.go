@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
@@ -99,6 +100,11 @@ type Store struct {
 
 	migration digestMigration
 	verified  verifiedRanges
+	// knownDigests has, by bucket name, some stored digests of single keys and range totals, or nil for a corrupt one.
+	// See addRangeTotals for its locking.
+	knownDigests map[string]*digest
+	// totalChecks lets concurrent reads share the verification of a range total.
+	totalChecks singleflight.Group
 
 	damage            damageSet
 	invalidMarkerOnce sync.Once

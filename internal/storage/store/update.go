@@ -19,8 +19,6 @@ type update struct {
 	runs map[world.RunUID]*runUpdate
 	// names holds those of the catalog entries in the batch.
 	names map[world.RunUID]string
-	// stagedDigests holds those of the carried messages in the batch, by key.
-	stagedDigests map[string]digest
 	// hasGarbage is set if the batch deletes records.
 	hasGarbage bool
 	// digestSumID is that of a pb.Command.SumDigests in the last entry, or 0.

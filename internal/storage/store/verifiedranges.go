@@ -56,6 +56,12 @@ func (set *verifiedRanges) removeWithin(tables []pebble.TableInfo) {
 	}
 }
 
+func (set *verifiedRanges) removeRange(name []byte) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	delete(set.ranges, string(name))
+}
+
 func (set *verifiedRanges) removeAll() {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()

@@ -82,7 +82,7 @@ func (store *Store) commitBufferWith(batch *pebble.Batch) error {
 		err = errors.Join(err, writeMessage(batch, appendRunKey(nil, prefixRun, uid), stored))
 	}
 	err = errors.Join(err, addKeyDigests(batch), // The digests of a rewound run must follow its range deletions.
-		buffer.writes.flushRecords(batch), buffer.writes.digests.flushDigests(batch))
+		store.addRangeTotals(batch), buffer.writes.flushRecords(batch), buffer.writes.digests.flushDigests(batch))
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
