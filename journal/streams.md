@@ -39,6 +39,19 @@ An `EventSource` reconnects with its first URL and the last id. Two viewers of d
 The standard sets the last id before it drops a block without data, and Chromium does so in `TestAnEventSourceContinuesOnlyInItsOwnHistory`. A client that sends only a step
 remains undecidable, as does an `EventSource` whose connection breaks between an event and the block, which are written together.
 
+## A client that sends only a step and a `rewind_id`
+
+`cluster recover` now changes every run's `rewind_id`, since the operator has stated that steps may be lost. A viewer with a checkpoint still continues if its steps were kept.
+For restored disks I found no rule. Take a viewer that read the status before the disks were copied. After a power loss at that instant, it reconnects, receives step N and
+reconnects again. After a restore, a viewer that received the lost step N sends the same request to the same directories. Only the first may continue.
+
+| Option | Problem |
+| --- | --- |
+| Change `rewind_id` whenever a majority has restarted | Every power loss and every second `outstep run` would end all viewers with 409, although no step was lost. |
+| Change it with each Raft epoch, which follows a copy of the directories | The same for every move, and for every Slurm job with a local directory. Block-level snapshots begin no epoch. |
+| Store the highest step that any viewer has received | A replicated write for each step and server, and one other viewer of the new history defeats it. |
+| Refuse a request without any id after a rewind or recovery | It would refuse the viewers of the new history for good. Such a request names steps by number, as a snapshot does, and gets the current ones. |
+
 ## The end of a canceled run
 
 A cancellation does not fence the records that are on their way to a shard. A feed first polled once more before it sent `end`, which failed for a request that began

@@ -629,7 +629,7 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         group: {type: string}
         priority: {type: integer}
-        rewind_id: {type: string, description: Changes with each rewind}
+        rewind_id: {type: string, description: Changes with each rewind and cluster recovery}
         budget: {type: object, additionalProperties: {type: number}, description: The current model.budget}
         rerun_usage: {type: object, additionalProperties: {type: number}, description: What verify --rerun has spent or reserved of each budget}
         service_versions: {type: array, items: {type: string}, description: The values of Outstep-Service-Version that the run saves now}

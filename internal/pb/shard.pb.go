@@ -1680,7 +1680,9 @@ type Routing struct {
 	// The addresses of the removed servers.
 	FormerAddresses []string `protobuf:"bytes,8,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
 	// A committed entry of each shard that the sender leads. Set only by WatchRouting.
-	Commits       map[int32]*LogPosition `protobuf:"bytes,9,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Commits map[int32]*LogPosition `protobuf:"bytes,9,rep,name=commits,proto3" json:"commits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// ClusterMap.recovery_id, or 0 if the cluster has had no recovery.
+	RecoveryId    uint64 `protobuf:"fixed64,130,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1769,6 +1771,13 @@ func (x *Routing) GetCommits() map[int32]*LogPosition {
 		return x.Commits
 	}
 	return nil
+}
+
+func (x *Routing) GetRecoveryId() uint64 {
+	if x != nil {
+		return x.RecoveryId
+	}
+	return 0
 }
 
 type LogPosition struct {
@@ -2213,7 +2222,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x120\n" +
 	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\x129\n" +
-	"\fcarried_keys\x18\x03 \x03(\v2\x16.outstep.v1.MailboxKeyR\vcarriedKeys\"\xaa\x03\n" +
+	"\fcarried_keys\x18\x03 \x03(\v2\x16.outstep.v1.MailboxKeyR\vcarriedKeys\"\xcc\x03\n" +
 	"\aRouting\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.outstep.v1.ShardRouteR\x06shards\x12,\n" +
@@ -2225,7 +2234,9 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\vloopback_id\x18\a \x01(\x06R\n" +
 	"loopbackId\x12)\n" +
 	"\x10former_addresses\x18\b \x03(\tR\x0fformerAddresses\x12:\n" +
-	"\acommits\x18\t \x03(\v2 .outstep.v1.Routing.CommitsEntryR\acommits\x1aS\n" +
+	"\acommits\x18\t \x03(\v2 .outstep.v1.Routing.CommitsEntryR\acommits\x12 \n" +
+	"\vrecovery_id\x18\x82\x01 \x01(\x06R\n" +
+	"recoveryId\x1aS\n" +
 	"\fCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.outstep.v1.LogPositionR\x05value:\x028\x01J\x04\b\x03\x10\x04R\x05epoch\"7\n" +

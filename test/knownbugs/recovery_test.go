@@ -3,12 +3,15 @@
 package knownbugs
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/rpc/api"
 	"outstep/test/faults/cluster"
 	"outstep/test/fixtures/longtest"
 )
@@ -50,6 +53,12 @@ func TestOnlyARecoveryContinuesFromALaggingReplica(t *testing.T) {
 	c.completeRun("town", scenario)
 	expected := c.waitForBody(lagging, "/v1/runs/town/snapshots/1")
 	require.Contains(t, c.runCommand("cluster", "recover", "--yes"), "Nothing was changed")
+	formatStreamPath := func() string {
+		var status api.RunStatus
+		require.NoError(t, json.Unmarshal([]byte(c.waitForBody(lagging, "/v1/runs/town")), &status))
+		return "/v1/runs/town/stream?first_step=5&rewind_id=" + status.RewindID
+	}
+	earlierStreamPath := formatStreamPath()
 	lagging.Terminate()
 	c.completeRun("town", scenario, "--set", "steps=5")
 	cluster.Kill(lost...)
@@ -68,6 +77,8 @@ func TestOnlyARecoveryContinuesFromALaggingReplica(t *testing.T) {
 	require.Contains(t, c.runCommand("cluster", "recover", "--yes"), plan)
 	require.Equal(t, expected, c.waitForBody(lost[0], "/v1/runs/town/snapshots/1"))
 	c.completeRun("town", scenario, "--set", "steps=5")
+	require.Contains(t, c.waitForBody(lagging, formatStreamPath()), "id: 5\n")
+	require.Equal(t, http.StatusConflict, pollStatusCode(lagging, earlierStreamPath))
 }
 
 func TestDirectoriesThatReturnAfterARecoveryReplaceNoStep(t *testing.T) {

@@ -111,7 +111,7 @@ type RunStatus struct {
 	Labels   map[string]string `json:"labels"`
 	Group    string            `json:"group"`
 	Priority int               `json:"priority"`
-	// RewindID changes with each rewind.
+	// RewindID changes with each rewind, and with each recovery of the cluster.
 	RewindID string `json:"rewind_id"`
 	// Activity is nil if the coordinator did not answer. LastError and StalledSeconds are then unknown.
 	Activity *Activity `json:"activity"`

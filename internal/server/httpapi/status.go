@@ -103,6 +103,7 @@ func (handler *handler) getStatusWith(
 	}
 	result := buildStatus(run, progress, inconsistency, activity)
 	result.ArchivedStep = handler.Archive.GetArchivedStep(run, result.MinStep)
+	result.RewindID += handler.formatRecoverySuffix()
 	return result, nil
 }
 

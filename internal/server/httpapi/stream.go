@@ -74,6 +74,27 @@ func parseFirstStreamStep(request *http.Request, run *pb.Run) (world.Step, error
 
 func formatRewindID(run *pb.Run) string { return fmt.Sprintf("%016x", run.GetRewindGeneration()) }
 
+// formatRecoverySuffix completes a rewind id, since a recovery may give up steps of any run without a rewind.
+func (handler *handler) formatRecoverySuffix() string {
+	if id := handler.Cluster.GetRouting().GetRecoveryId(); id != 0 {
+		return fmt.Sprintf("-%016x", id)
+	}
+	return ""
+}
+
+// checkRewindID ignores a recovery if the viewer has a checkpoint, which shows whether that has replaced its steps.
+func (handler *handler) checkRewindID(id string, run *pb.Run, hasCheckpoint bool) error {
+	suffix, isSameRewind := strings.CutPrefix(id, formatRewindID(run))
+	switch {
+	case id == "":
+	case !isSameRewind || suffix != "" && suffix[0] != '-':
+		return feed.ErrRewound
+	case !hasCheckpoint && suffix != handler.formatRecoverySuffix():
+		return newError(api.CodeInvalidState, "the cluster was recovered since that rewind_id, so steps may differ")
+	}
+	return nil
+}
+
 // serveStream sends one server-sent event for each step.
 func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
 	ctx, parameters := request.Context(), request.URL.Query()
@@ -82,10 +103,11 @@ func (handler *handler) serveStream(writer http.ResponseWriter, request *http.Re
 	if err := cmp.Or(checkAbortable(request), projectionErr, stepErr); err != nil {
 		return err
 	}
-	if id := parameters.Get("rewind_id"); id != "" && id != formatRewindID(run) {
-		return feed.ErrRewound
-	}
 	_, lastCheckpoint := parseLastEventID(request)
+	hasCheckpoint := lastCheckpoint != "" || parameters.Get("checkpoint") != ""
+	if err := handler.checkRewindID(parameters.Get("rewind_id"), run, hasCheckpoint); err != nil {
+		return err
+	}
 	checkpoint, err := feed.ParseCheckpoint(cmp.Or(lastCheckpoint, parameters.Get("checkpoint")))
 	if err != nil {
 		return newError(api.CodeInvalidArgument, "checkpoint must be empty, or that of an earlier event")

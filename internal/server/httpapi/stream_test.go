@@ -21,6 +21,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
+	"outstep/internal/server/query"
 	"outstep/test/fixtures/fakeshards"
 )
 
@@ -201,6 +202,23 @@ func TestAViewerCannotContinueInAHistoryThatReplacedItsOwn(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		require.Contains(t, continueStream().getEvents(), "lost steps in a rollback")
+	})
+}
+
+func TestARecoveryRefusesAnEarlierRewindIDUnlessTheViewerHasACheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, node := newReadingHandler(2)
+		getRouting := fakeshards.NewRouting(0, 1)
+		getRouting().RecoveryId = 0xab
+		cluster := query.New(query.Config{NodeID: 1, GetRouting: getRouting})
+		cluster.SetLocalService(node)
+		handler := NewHandler(Config{Cluster: cluster, GetIdentity: getTestIdentity})
+		const earlierQuery = "first_step=5&rewind_id=0000000000000000"
+		require.Contains(t, new(viewer).start(t, handler, earlierQuery).getEvents(), "the cluster was recovered")
+		events := new(viewer).start(t, handler, earlierQuery+"-00000000000000ab&checkpoint=").getEvents()
+		checkpoint := regexp.MustCompile("^id: 5\ncheckpoint: (.*)\n").FindStringSubmatch(events)[1]
+		events = new(viewer).start(t, handler, earlierQuery+"&checkpoint="+checkpoint).getEvents()
+		require.Contains(t, events, "id: 5\n")
 	})
 }
 

@@ -121,7 +121,7 @@ func (c *Core) getServerReport(id uint64) *pb.ServerReport { return c.reports[id
 func (c *Core) buildRouting() *pb.Routing {
 	routing := &pb.Routing{
 		NodeId: c.config.NodeID, MapVersion: c.clusterMap.GetVersion(), LoopbackId: c.config.LoopbackID,
-		ClusterId: c.clusterMap.GetClusterId(),
+		ClusterId: c.clusterMap.GetClusterId(), RecoveryId: c.clusterMap.GetRecoveryId(),
 	}
 	// After a copy or a move of all servers, the map's addresses lead to the original cluster or to other processes.
 	reported := findServer(c.clusterMap, c.config.NodeID).GetReportedAddress()
