@@ -109,12 +109,27 @@ func reserveSharedCluster(t *testing.T, shardCount int) *sharedCluster {
 		sharedClusters[shardCount] = append(sharedClusters[shardCount], free)
 	}
 	free.testName = t.Name()
-	t.Cleanup(func() {
-		sharedClustersMutex.Lock()
-		defer sharedClustersMutex.Unlock()
-		free.testName = ""
-	})
+	t.Cleanup(func() { releaseSharedCluster(free, shardCount) })
 	return free
+}
+
+// releaseSharedCluster keeps few free clusters, since each takes a third of a core under the race detector.
+func releaseSharedCluster(released *sharedCluster, shardCount int) {
+	const maxFreeCount = 2
+	sharedClustersMutex.Lock()
+	defer sharedClustersMutex.Unlock()
+	released.testName = ""
+	clusters, freeCount := sharedClusters[shardCount], 0
+	for _, shared := range clusters {
+		if shared.testName == "" {
+			freeCount++
+		}
+	}
+	if freeCount > maxFreeCount && released.Cluster != nil {
+		released.Kill()
+		index := slices.Index(clusters, released)
+		sharedClusters[shardCount] = slices.Delete(clusters, index, index+1)
+	}
 }
 
 // startClusterForLargeRecords is for a test that would delay the requests of others on a shared cluster.
