@@ -94,6 +94,26 @@ alone. Server CPU in µs a step with all three changes, side by side on the load
 Six planted faults in the buffer each fail a test: no commit before a deletion, a rewind, a flush or a run's load, an off-by-one step, and
 uncounted duplicates.
 
+## Many active runs
+
+With 1,000 runs, compactions took a quarter of a follower's CPU time after one minute. Each flush then has keys of every run, so it overlaps the whole next level,
+which could hold 1 GiB. `BenchmarkActiveRuns -records 4000000` is four minutes of one of three shards at 50,000 calls/s. Each row ran once on a loaded machine.
+The last column is `BenchmarkRun -steps 500`, which has one run.
+
+| Files for the 16 latest runs | `LBaseMaxBytes`, MiB | CPU µs a record, by quarter | Tables written | Compacted, bytes a record | Compactions of one run read, MB |
+| --- | --- | --- | --- | --- | --- |
+| Always | 1,024 | 26, 33, 44, 52 | 10,000 | 239 | |
+| Always | 16 | 25, 32, 31, 33 or less | 9,300 | 79 to 92 | |
+| Up to 64 unfinished runs | 1,024 | 15, 24, 35, 46 | 2,800 | 219 | 192 |
+| The same | 256 | 15, 17, 21, 17 | 1,500 | 121 | 192 |
+| **The same** | **128** | 13, 18, 17, 14 | 1,300 | 95 | 192 |
+| The same | 64 | 13, 17, 16, 13 | 1,100 | 73 | 215 |
+| The same | 16 | 14, 16, 19, 22 | 1,100 | 84 | 311 |
+
+Among 1,000 runs, the 16 latest are a random sample, and split each flush into 53 tables, whose creation was a third of the profile.
+Wrong guess: that the level's size counts only tables, at 10 bytes a record. It includes their blob values, so 16 MiB is less than one flush.
+An `L0CompactionThreshold` of 16 gave 13, 20, 21 and 20 by itself, but it slows snapshots, and Pebble cannot change it while it is open.
+
 ## The cost of fencing
 
 Noisy trials suggested that generations had cut the apply rate by up to a fifth. Three alternating runs of `BenchmarkRun` (100 steps, tmpfs,

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -14,6 +15,8 @@ import (
 const (
 	// separatedRunCount is the number of most recently modified runs that get files of their own at any size.
 	separatedRunCount = 16
+	// Among more unfinished runs than this, the most recent ones are a random sample, and other ones in each flush.
+	maxUnfinishedCountForRecency = 4 * separatedRunCount
 	// Any other run does once it has minSeparatedRecordCount records, whose keys then take about as long to rewrite as
 	// its files take to sync. Syncs delay a flush, so the threshold also grows with the number of unfinished runs.
 	minSeparatedRecordCount      = 16 << 10
@@ -36,12 +39,16 @@ func (store *Store) getFileBoundary(firstKey []byte) (policy pebble.SpanPolicy, 
 	}
 	// Every flush of a period overlaps its earlier ones, so these are rewritten most, and are mostly hashes.
 	policy.PreferFastCompression = prefix == prefixMessageDigest
-	uids := store.recentlyModified.Keys()
-	if large := store.largeRuns.Load(); large != nil && slices.Contains(densePrefixes, prefix) {
-		index := sort.Search(len(*large), func(index int) bool {
-			return bytes.Compare(firstKey, makeRunLimit(prefix, (*large)[index])) < 0
+	var uids []world.RunUID
+	selection := cmp.Or(store.runSelection.Load(), &runSelection{})
+	if selection.unfinishedCount <= maxUnfinishedCountForRecency {
+		uids = store.recentlyModified.Keys()
+	}
+	if large := selection.largeUIDs; slices.Contains(densePrefixes, prefix) {
+		index := sort.Search(len(large), func(index int) bool {
+			return bytes.Compare(firstKey, makeRunLimit(prefix, large[index])) < 0
 		})
-		uids = append(uids, (*large)[index:min(index+1, len(*large))]...)
+		uids = append(uids, large[index:min(index+1, len(large))]...)
 	}
 	limit = []byte{prefix + 1}
 	for _, uid := range uids {
@@ -82,12 +89,18 @@ func (selector *largeRunSelector) addRun(stored *pb.StoredRun) {
 	}
 }
 
-func (selector *largeRunSelector) selectRuns() *[]world.RunUID {
+// runSelection decides which runs get files of their own.
+type runSelection struct {
+	unfinishedCount int64
+	largeUIDs       []world.RunUID // in ascending order
+}
+
+func (selector *largeRunSelector) selectRuns() *runSelection {
 	var uids []world.RunUID
 	for _, run := range selector.candidates {
 		if run.recordCount >= selector.unfinishedCount*separatedRecordCountIncrease {
 			uids = append(uids, run.uid)
 		}
 	}
-	return &uids
+	return &runSelection{selector.unfinishedCount, uids}
 }

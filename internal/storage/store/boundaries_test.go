@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,4 +32,28 @@ func TestNoTableSpansALargeRunThatWasNotModifiedRecently(t *testing.T) {
 		}
 	}
 	require.Subset(t, uidRanges, [][2]world.RunUID{{1, 1}, {3, 4}})
+}
+
+func TestAFlushOfManyUnfinishedRunsSeparatesNoneByRecency(t *testing.T) {
+	countRecordTables := func(runCount int) (tableCount int) {
+		store := openFullSizeStore(t, vfs.NewMem(), "/records")
+		for index := range runCount {
+			applyCommands(t, store, makeCreate(getScatteredUID(index), 1, 0, 9))
+		}
+		require.NoError(t, store.Flush())
+		for index := range runCount {
+			applyCommands(t, store, makeSave(getScatteredUID(index), makeRecord(0, 0, 0)))
+		}
+		require.NoError(t, store.Flush())
+		levels, err := store.database.SSTables()
+		require.NoError(t, err)
+		for _, table := range slices.Concat(levels...) {
+			if table.Smallest.UserKey[0] == prefixRecord {
+				tableCount++
+			}
+		}
+		return tableCount
+	}
+	require.GreaterOrEqual(t, countRecordTables(maxUnfinishedCountForRecency), separatedRunCount)
+	require.Equal(t, 1, countRecordTables(maxUnfinishedCountForRecency+1))
 }

@@ -62,10 +62,12 @@ func (store *Store) makeOptions() *pebble.Options {
 		MemTableSize:                resources.memtableBytes.Load(),
 		MemTableStopWritesThreshold: memtablesPerStore,
 		MaxManifestFileSize:         4 << 20, // Store.manifestContents has two manifests.
-		LBaseMaxBytes:               1 << 30,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 	}
 	options.L0StopWritesThreshold = math.MaxInt32 // See waitForCompactions.
+	// A flush of many runs overlaps the whole next level, which is therefore small. Its size includes the records in
+	// blob files, and a lower one adds compactions for a single run.
+	options.LBaseMaxBytes = 128 << 20
 	options.TargetFileSizes[0] = 64 << 20
 	// Each flush of a growing run overlaps its last file in the next level, which a compaction then rewrites whole.
 	// At this size that file holds few flushes, and there are at most about as many such files as blob files.

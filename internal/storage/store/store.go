@@ -125,8 +125,8 @@ type Store struct {
 
 	// recentlyModified holds the runs that get files of their own.
 	recentlyModified *lru.Cache[world.RunUID, struct{}]
-	// largeRuns has the other ones in ascending order, as of the last listChangingRanges, or is nil.
-	largeRuns atomic.Pointer[[]world.RunUID]
+	// runSelection is that of the last listChangingRanges, or nil.
+	runSelection atomic.Pointer[runSelection]
 	// These wake runMaintenance.
 	hasGarbage, hasCompacted contexts.Signal
 

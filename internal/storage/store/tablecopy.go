@@ -93,7 +93,7 @@ func (store *Store) updateTableCopy(path string, needsCopy bool) error {
 }
 
 // listChangingRanges returns the ranges of the metadata, and of the keys from which clocks are loaded. Since
-// it reads every run after each compaction, it also updates store.largeRuns.
+// it reads every run after each compaction, it also updates store.runSelection.
 func (store *Store) listChangingRanges(database *pebble.DB) ([]pebble.KeyRange, error) {
 	ranges, selector := listMetadataRanges(), largeRunSelector{}
 	err := iterateRange(database, makePrefixRange(prefixRun), func(iterator *pebble.Iterator) error {
@@ -110,7 +110,7 @@ func (store *Store) listChangingRanges(database *pebble.DB) ([]pebble.KeyRange, 
 		}
 		return err
 	})
-	store.largeRuns.Store(selector.selectRuns())
+	store.runSelection.Store(selector.selectRuns())
 	return ranges, err
 }
 
