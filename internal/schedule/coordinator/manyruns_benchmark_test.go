@@ -3,13 +3,18 @@ package coordinator
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"outstep/internal/analysis/workload"
+	"outstep/internal/forkjoin"
 	"outstep/internal/pb"
 	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
@@ -19,7 +24,7 @@ const (
 	// A call takes 0.5 to 1.5 times meanCallTicks, and its record is saved saveTicks later.
 	meanCallTicks, saveTicks = 1000, 3
 	slotsPerWorker           = 13
-	// A feed of one of many runs collects steps for feedTicks, as that of one of three shards does.
+	// A feed of one of many runs collects steps for feedTicks times the number of shards.
 	feedTicks, minPacedRunCount = 70, 64
 	warmupTicks, windowTicks    = 15_000, 10_000
 )
@@ -35,21 +40,38 @@ func BenchmarkManyRuns(b *testing.B) {
 				for range size.runCount {
 					cluster.submitRun(size.agentCount, func(*pb.Run) {})
 				}
-				cluster.runTicks(warmupTicks)
-				cluster.coreDuration, cluster.callCount, cluster.commandBytes = 0, 0, 0
-				cluster.runTicks(windowTicks)
-				callCount := float64(cluster.callCount)
-				b.ReportMetric(0, "ns/op")
-				b.ReportMetric(float64(cluster.reportTicks), "report-ms")
-				b.ReportMetric(cluster.coreDuration.Seconds()*1e6/callCount, "µs/step")
-				b.ReportMetric(callCount/(windowTicks*tickDuration).Seconds(), "calls/s")
-				b.ReportMetric(float64(cluster.commandBytes)/callCount, "catalog-B/step")
+				cluster.measureWindow(b)
 			}
 		})
 	}
 }
 
-// modelCluster drives a Core of one shard in virtual time. Its agents stand in a row, and each sees two others.
+// BenchmarkStudio is BenchmarkManyRuns for 1,000 towns of uneven sizes in 50 groups, on three shards and several cores.
+func BenchmarkStudio(b *testing.B) {
+	for b.Loop() {
+		cluster := newShardedCluster(b, 4000, 3, func(config *Config) { config.Execution.Executor = forkjoin.Run })
+		cluster.submitTowns(1000, 200)
+		cluster.measureWindow(b)
+	}
+}
+
+func (cluster *modelCluster) measureWindow(b *testing.B) {
+	cluster.runTicks(warmupTicks)
+	cluster.coreDuration, cluster.forkDuration, cluster.maxDuration = 0, 0, 0
+	cluster.callCount, cluster.cancelCount, cluster.commandBytes = 0, 0, 0
+	cluster.runTicks(windowTicks)
+	callCount := float64(cluster.callCount)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(cluster.reportTicks), "report-ms")
+	b.ReportMetric(cluster.coreDuration.Seconds()*1e6/callCount, "µs/step")
+	b.ReportMetric((cluster.coreDuration-cluster.forkDuration).Seconds()*1e6/callCount, "serial-µs/step")
+	b.ReportMetric(cluster.maxDuration.Seconds()*1000, "max-decide-ms")
+	b.ReportMetric(callCount/(windowTicks*tickDuration).Seconds(), "calls/s")
+	b.ReportMetric(float64(cluster.cancelCount)/callCount, "cancels/step")
+	b.ReportMetric(float64(cluster.commandBytes)/callCount, "catalog-B/step")
+}
+
+// modelCluster drives a Core in virtual time.
 type modelCluster struct {
 	testing.TB
 	core   *Core
@@ -60,9 +82,14 @@ type modelCluster struct {
 	runs        []*modelRun
 	workers     []modelWorker
 	reportTicks int
+	// events wait for nextDecisionTick.
+	events           []Event
+	nextDecisionTick int
+	// onOutput, unless nil, sees every output.
+	onOutput func(*Output)
 
-	coreDuration            time.Duration
-	callCount, commandBytes int
+	coreDuration, forkDuration, maxDuration time.Duration
+	callCount, cancelCount, commandBytes    int
 }
 
 type dueEvents struct {
@@ -70,7 +97,7 @@ type dueEvents struct {
 	responses, saves []modelCall
 	// These send what they have collected.
 	workers []SessionID
-	feeds   []*modelRun
+	feeds   []*modelFeed
 }
 
 type modelWorker struct {
@@ -87,20 +114,44 @@ type modelCall struct {
 }
 
 type modelRun struct {
-	uid            world.RunUID
-	agentCount     int
-	feed           OperationID
-	generation     uint64
+	uid        world.RunUID
+	agentCount int
+	// Without a trace, the agents stand in a row, and each sees two others.
+	trace      *workload.Trace
+	feeds      []modelFeed
+	generation uint64
+}
+
+type modelFeed struct {
+	run            *modelRun
+	operation      OperationID
 	savedStepCount int64
 	unsent         []SavedStep
 }
 
 func newModelCluster(tb testing.TB, workerCount int) *modelCluster {
-	cluster := &modelCluster{TB: tb, random: rand.New(rand.NewPCG(1, 2)), core: New(Config{
-		ShardCount: 1, Logger: slog.New(slog.DiscardHandler),
+	return newShardedCluster(tb, workerCount, 1, func(*Config) {})
+}
+
+func newShardedCluster(tb testing.TB, workerCount, shardCount int, edit func(*Config)) *modelCluster {
+	cluster := &modelCluster{TB: tb, random: rand.New(rand.NewPCG(1, 2))}
+	config := Config{
+		ShardCount: shardCount, Logger: slog.New(slog.DiscardHandler),
 		Execution:         scoreboard.Execution{WorkLimit: scoreboard.DefaultWorkLimit},
-		GetNeighborBuffer: func() []world.Neighbor { return make([]world.Neighbor, 0, 2) },
-	})}
+		GetNeighborBuffer: func() []world.Neighbor { return *replayBuffers.Get().(*[]world.Neighbor) },
+	}
+	edit(&config)
+	if executor := config.Execution.Executor; executor != nil {
+		var depth atomic.Int32
+		config.Execution.Executor = func(taskCount int, runTask func(index int)) {
+			if startTime := time.Now(); depth.Add(1) == 1 {
+				defer func() { cluster.forkDuration += time.Since(startTime) }()
+			}
+			defer depth.Add(-1)
+			executor(taskCount, runTask)
+		}
+	}
+	cluster.core = New(config)
 	cluster.workers = make([]modelWorker, workerCount)
 	for worker := range uint64(workerCount) {
 		announcement := &pb.Announcement{WorkerId: worker + 1, SlotCount: slotsPerWorker}
@@ -124,32 +175,70 @@ func (cluster *modelCluster) submitRun(agentCount int, edit func(*pb.Run)) *mode
 		Model: &pb.Model{Urls: []string{"http://model/step"}},
 	}}
 	edit(entry)
+	run.feeds = slices.Repeat([]modelFeed{{run: run}}, cluster.core.shardCount)
 	cluster.runs = append(cluster.runs, run)
 	cluster.postEvent(PutRequested{Entry: entry})
 	return run
 }
 
-func buildModelStep(step world.AgentStep) SavedStep {
-	return SavedStep{
+// submitTowns gives the runs a quarter to four times agentCount agents, and groups of 20.
+func (cluster *modelCluster) submitTowns(runCount, agentCount int) {
+	const sizeCount = 9
+	var specs [sizeCount]*pb.RunSpec
+	var traces [sizeCount]*workload.Trace
+	for index := range sizeCount {
+		count := int(float64(agentCount) * math.Exp2(float64(index)/2-2))
+		side := int(200_000 * math.Sqrt(float64(count)/20_000))
+		specs[index], traces[index] = loadTrace(cluster, "town.yaml", "steps=100",
+			fmt.Sprint("agents.generate.count=", count), fmt.Sprint("model.stub.venues=", max(1, count/20)),
+			fmt.Sprint("world.width=", side), fmt.Sprint("world.height=", side))
+	}
+	for index := range runCount {
+		trace := traces[index%sizeCount]
+		cluster.submitRun(trace.AgentCount, func(entry *pb.Run) {
+			entry.Spec = proto.CloneOf(specs[index%sizeCount])
+			entry.Spec.Group = fmt.Sprint("group-", index/20)
+			entry.Spec.Model.Urls = []string{"http://a/step", "http://b/step", "http://c/step", "http://d/step"}
+			entry.Spec.Model.CallsPerEndpoint = 100_000
+		}).trace = trace
+	}
+}
+
+func (run *modelRun) buildStep(step world.AgentStep) SavedStep {
+	saved := SavedStep{
 		AgentStep: step, Position: world.Position{X: 4 * int32(step.Agent)},
 		Private: world.Value{Step: step.Step, Bytes: replayValue},
 	}
+	if run.trace != nil {
+		frame := run.trace.GetFrame(step.Step)
+		saved.Position, saved.Public.Step = frame.Positions[step.Agent], frame.PublicSteps[step.Agent]
+		saved.Latency = meanCallTicks * tickDuration
+	}
+	return saved
 }
 
 func (cluster *modelCluster) runTicks(count int) {
 	for range count {
 		cluster.tick++
-		events, now := cluster.takeEvents(), time.Duration(cluster.tick)*tickDuration
-		startTime := time.Now()
-		for _, event := range events {
-			cluster.core.Handle(now, event)
+		cluster.events = append(cluster.events, cluster.takeEvents()...)
+		if cluster.tick >= cluster.nextDecisionTick {
+			cluster.makeDecision()
 		}
-		output := cluster.core.Decide(now)
-		cluster.core.GetDeadline()
-		cluster.coreDuration += time.Since(startTime)
-		require.NoError(cluster, output.Rollbacks)
-		cluster.executeOutput(&output)
 	}
+}
+
+func (cluster *modelCluster) makeDecision() {
+	now, startTime := time.Duration(cluster.tick)*tickDuration, time.Now()
+	for _, event := range cluster.events {
+		cluster.core.Handle(now, event)
+	}
+	output := cluster.core.Decide(now)
+	if deadline, ok := cluster.core.GetDeadline(); !ok || deadline > 0 {
+		cluster.nextDecisionTick = cluster.tick + int(output.ReportInterval/40/tickDuration)
+	}
+	cluster.coreDuration += time.Since(startTime)
+	cluster.maxDuration, cluster.events = max(cluster.maxDuration, time.Since(startTime)), nil
+	cluster.executeOutput(&output)
 }
 
 func (cluster *modelCluster) takeEvents() []Event {
@@ -157,7 +246,8 @@ func (cluster *modelCluster) takeEvents() []Event {
 	cluster.getDue(saveTicks).saves = due.responses
 	for _, call := range due.responses {
 		worker := &cluster.workers[call.session]
-		if worker.reports = append(worker.reports, &pb.CallReport{CallId: call.id}); len(worker.reports) == 1 {
+		report := &pb.CallReport{CallId: call.id, LatencyMicroseconds: (meanCallTicks * tickDuration).Microseconds()}
+		if worker.reports = append(worker.reports, report); len(worker.reports) == 1 {
 			sending := cluster.getDue(cluster.reportTicks)
 			sending.workers = append(sending.workers, call.session)
 		}
@@ -165,9 +255,10 @@ func (cluster *modelCluster) takeEvents() []Event {
 		cluster.startCalls(worker)
 	}
 	for _, call := range due.saves {
-		if call.run.unsent = append(call.run.unsent, buildModelStep(call.step)); len(call.run.unsent) == 1 {
-			sending := cluster.getDue(feedTicks * min(1, len(cluster.runs)/minPacedRunCount))
-			sending.feeds = append(sending.feeds, call.run)
+		feed := &call.run.feeds[call.step.Agent.GetShard(len(call.run.feeds))]
+		if feed.unsent = append(feed.unsent, call.run.buildStep(call.step)); len(feed.unsent) == 1 {
+			sending := cluster.getDue(feedTicks * len(call.run.feeds) * min(1, len(cluster.runs)/minPacedRunCount))
+			sending.feeds = append(sending.feeds, feed)
 		}
 	}
 	events := due.events
@@ -175,10 +266,10 @@ func (cluster *modelCluster) takeEvents() []Event {
 		events = append(events, MessageReceived{id, &pb.WorkerMessage{Reports: cluster.workers[id].reports}})
 		cluster.workers[id].reports = nil
 	}
-	for _, run := range due.feeds {
-		run.savedStepCount += int64(len(run.unsent))
-		progress := &pb.Progress{Generation: run.generation, SavedSteps: run.savedStepCount}
-		events, run.unsent = append(events, StepsReceived{run.feed, run.unsent, progress}), nil
+	for _, feed := range due.feeds {
+		feed.savedStepCount += int64(len(feed.unsent))
+		progress := &pb.Progress{Generation: feed.run.generation, SavedSteps: feed.savedStepCount}
+		events, feed.unsent = append(events, StepsReceived{feed.operation, feed.unsent, progress}), nil
 	}
 	*due = dueEvents{}
 	return events
@@ -194,22 +285,28 @@ func (cluster *modelCluster) startCalls(worker *modelWorker) {
 }
 
 func (cluster *modelCluster) executeOutput(output *Output) {
+	if cluster.onOutput != nil {
+		cluster.onOutput(output)
+	}
 	cluster.reportTicks = int(output.ReportInterval / tickDuration)
+	cluster.cancelCount += len(output.Cancels)
 	for index := range output.Tasks {
 		task := &output.Tasks[index]
 		worker, run := &cluster.workers[task.Session], cluster.runs[task.Run-1]
 		worker.waiting = append(worker.waiting, modelCall{run, task.AgentStep, task.Session, uint64(task.Call)})
 		cluster.startCalls(worker)
+		replayBuffers.Put(new(task.Neighbors[:0]))
 	}
 	for _, command := range output.Commands {
 		cluster.commandBytes += proto.Size(command)
 		cluster.postEvent(CommandApplied{})
 	}
 	for _, operation := range output.Operations {
-		run, result := cluster.runs[operation.Run-1], OperationEnded{Operation: operation.ID, Progress: &pb.Progress{}}
+		run := cluster.runs[max(operation.Run, 1)-1] // A proposal names no run.
+		result := OperationEnded{Operation: operation.ID, Progress: &pb.Progress{}}
 		switch operation.Kind {
 		case Follow:
-			run.feed = operation.ID
+			run.feeds[operation.Shard].operation = operation.ID
 			continue
 		case ReadIDs:
 			result.IDs = make([]string, run.agentCount)
@@ -221,12 +318,15 @@ func (cluster *modelCluster) executeOutput(output *Output) {
 }
 
 func (cluster *modelCluster) loadMirror(run *modelRun, operation Operation) *Mirror {
-	mirror, steps := NewMirror(operation.Mirror), make([]SavedStep, run.agentCount)
-	for agent := range steps {
-		steps[agent] = buildModelStep(world.AgentStep{Agent: world.AgentIndex(agent)})
-	}
+	mirror := NewMirror(operation.Mirror)
 	run.generation = operation.Mirror.Generation
-	require.NoError(cluster, mirror.ApplySteps(0, steps, &pb.Progress{Generation: run.generation}))
+	for shard := range run.feeds {
+		var steps []SavedStep
+		for agent := shard; agent < run.agentCount; agent += len(run.feeds) {
+			steps = append(steps, run.buildStep(world.AgentStep{Agent: world.AgentIndex(agent)}))
+		}
+		require.NoError(cluster, mirror.ApplySteps(shard, steps, &pb.Progress{Generation: run.generation}))
+	}
 	require.NoError(cluster, mirror.Finish(operation))
 	return mirror
 }
