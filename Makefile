@@ -102,7 +102,7 @@ simulate:
 		-seed-count $(SEED_COUNT) -idle-seed-count $(SEED_COUNT) -membership-seed-count $(SEED_COUNT) \
 		-region-seed-count $(SEED_COUNT) -disk-seed-count $(SEED_COUNT) -remote-seed-count $(SEED_COUNT) \
 		-volume-seed-count $(SEED_COUNT) -path-seed-count 200 -report-seed-count 200 -skip-seed-count 100 \
-		-version-seed-count 100 -input-seed-count 200
+		-version-seed-count 100 -input-seed-count 200 -round-seed-count 70
 
 planted-bugs:
 	OUTSTEP_LONG_TESTS=1 go test -C test/simulation -run Planted -plant-bugs -count 1 -timeout 0

@@ -16,6 +16,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [reloading-one-run](reloading-one-run.md): keeping one run's extension, reload or panic from interrupting the others.
 - [coordinator-cost](coordinator-cost.md): the CPU time of a call with 1,000,000 agents, and work that paused other runs.
 - [many-active-runs](many-active-runs.md): making the cost of a call independent of the number of runs and workers.
+- [rounds](rounds.md): one scheduling loop for 1,000 runs, which works in rounds on several cores.
 - [groups](groups.md): weights, priorities and budgets that several runs share.
 - [sharding](sharding.md): why storage is sharded by id order, and scheduling is divided into tiles on one server.
 - [regions](regions.md): scheduling a large run on several servers.

@@ -19,6 +19,13 @@ func Load[Value any](value *Value) {
 	}
 }
 
+// LoadWhole is Load for all of a large value.
+func LoadWhole[Value any](value *Value) {
+	if value != nil {
+		prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value))
+	}
+}
+
 // LoadSlice begins to load the first elements of values.
 func LoadSlice[Value any](values []Value) {
 	if len(values) > 0 {

@@ -29,6 +29,7 @@ type coordinatorDriver struct {
 
 	// events wait for the next decision. timerDeadline is that of the earliest pending timer, or in the past.
 	events            []coordinator.Event
+	decisionCount     int
 	isDecisionDue     bool
 	timerDeadline     time.Duration
 	idleDecisionCount int
@@ -63,7 +64,7 @@ func (r *replica) startCoordinator() {
 		c.core = coordinator.New(coordinator.Config{
 			Seed: c.random.Uint64(), ShardCount: c.shardCount, Logger: logger, RegionPolicy: c.regionPolicy,
 			Runs: must(r.machine.ListRuns()), Roster: roster, StandbyStepCount: 1 << c.random.IntN(10),
-			Execution: drawExecution(c.random.Uint64()), PathPolicy: c.pathPolicy, ReportPolicy: c.reportPolicy,
+			Execution: c.drawCoordinatorExecution(), PathPolicy: c.pathPolicy, ReportPolicy: c.reportPolicy,
 		})
 		c.scheduleDecision()
 		if c.hasRegions {
@@ -122,6 +123,18 @@ func (c *coordinatorDriver) postEvent(event coordinator.Event) {
 	c.scheduleDecision()
 }
 
+// postSteps erases the steps at their release, as the server's reuse of the buffer would.
+func (c *coordinatorDriver) postSteps(event coordinator.StepsReceived) {
+	decisionCount := c.decisionCount
+	event.Release = func() {
+		clear(event.Steps)
+		if c.decisionCount > decisionCount {
+			c.counts[delayedStepsEvent]++
+		}
+	}
+	c.postEvent(event)
+}
+
 func (c *coordinatorDriver) scheduleDecision() {
 	if !c.isDecisionDue {
 		c.isDecisionDue = true
@@ -140,6 +153,7 @@ func (c *coordinatorDriver) decide() {
 	c.events, c.isDecisionDue = c.events[:0], false
 	c.expireLeases()
 	output := c.core.Decide(c.now - c.startTime)
+	c.decisionCount++
 	if output.Rollbacks != nil {
 		c.logger.Info("reloading runs", "node", c.node, "cause", output.Rollbacks)
 		c.counts["reload after a rollback"]++
@@ -242,7 +256,7 @@ func (c *coordinatorDriver) performOperation(
 		}, endOperation)
 	case coordinator.Follow:
 		onSteps := func(steps []coordinator.SavedStep, message *pb.FollowResponse) {
-			c.postEvent(coordinator.StepsReceived{Operation: operation.ID, Steps: steps, Progress: message.Progress})
+			c.postSteps(coordinator.StepsReceived{Operation: operation.ID, Steps: steps, Progress: message.Progress})
 		}
 		return c.followShard(c.drawLeader(operation.Shard), operation, onSteps, endOperation)
 	case coordinator.UpdateRegion:

@@ -16,3 +16,11 @@ func drawExecution(seed uint64) scoreboard.Execution {
 		Executor: executors.NewShuffled(random),
 	}
 }
+
+func (s *Simulation) drawCoordinatorExecution() scoreboard.Execution {
+	execution := drawExecution(s.random.Uint64())
+	if s.executor != nil {
+		execution.Executor, execution.MinSplitLoad = s.executor, 0 // Small tiles would take most of the time.
+	}
+	return execution
+}

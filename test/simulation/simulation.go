@@ -52,8 +52,10 @@ type Simulation struct {
 	towns   []*town
 	history history
 
-	pathPolicy    coordinator.PathPolicy
-	reportPolicy  dispatch.ReportPolicy
+	pathPolicy   coordinator.PathPolicy
+	reportPolicy dispatch.ReportPolicy
+	// executor, unless nil, replaces the one that each coordinator draws.
+	executor      func(taskCount int, runTask func(index int))
 	privateCaches map[privateCacheKey]delta.Version
 	// referenceRate is the probability that a worker must fetch a value of an input.
 	referenceRate float64

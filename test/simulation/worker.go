@@ -17,6 +17,7 @@ const (
 	workerTickInterval = 50 * time.Millisecond
 
 	collectedReportEvent = "collected report"
+	delayedStepsEvent    = "feed message that waited for a round"
 
 	// These are the constants of package worker.
 	workerHeartbeatInterval = 450 * time.Millisecond

@@ -95,6 +95,7 @@ type Core struct {
 	barrierState
 	ledgerState
 	inputRequestState
+	roundState
 }
 
 // New returns a Core that continues the unfinished operations of earlier coordinators.
@@ -156,6 +157,7 @@ func (core *Core) Handle(now time.Duration, event Event) {
 // for many events batches their messages. Output.Tasks is valid until the next call.
 func (core *Core) Decide(now time.Duration) Output {
 	core.now, core.needsDecision = now, false
+	core.finishRoundIfDue()
 	core.observeNewProgress()
 	core.expireAbsentWorkers()
 	core.expireBarriers()
@@ -189,6 +191,9 @@ func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
 	}
 	if len(core.pendingBarriers) > 0 && (!ok || core.barrierDeadline < deadline) {
 		deadline, ok = core.barrierDeadline, true
+	}
+	if core.hasCollectedEvents() && (!ok || core.nextRoundTime < deadline) {
+		deadline, ok = core.nextRoundTime, true
 	}
 	return deadline, ok
 }

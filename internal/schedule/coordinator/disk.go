@@ -22,7 +22,9 @@ func getDiskReserve(status *pb.NodeStatus) uint64 {
 func (event DisksMeasured) applyTo(core *Core) {
 	core.regionNodes = listRegionNodes(event)
 	readDelay := computeReadDelay(event.Routing.GetNodeId(), event.Statuses)
-	core.dispatcher.ObserveReadDelay(core.now, readDelay+event.QueueDelay)
+	// The wait for the end of a round is no backlog.
+	queueDelay := max(0, event.QueueDelay-core.dispatcher.GetRoundInterval())
+	core.dispatcher.ObserveReadDelay(core.now, readDelay+queueDelay)
 	if reason := findDiskShortage(event.Routing, event.Statuses); reason != "" {
 		for _, uid := range core.listActiveUIDs() {
 			core.pauseRun(core.runs[uid], reason, nil)

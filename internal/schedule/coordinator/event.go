@@ -47,6 +47,8 @@ type (
 		Operation OperationID
 		Steps     []SavedStep
 		Progress  *pb.Progress
+		// Release, unless nil, is called when the Core no longer needs Steps. That may be in a later Decide.
+		Release func()
 	}
 	// OperationEnded reports the end of an Operation. A Follow always ends with an error.
 	OperationEnded struct {

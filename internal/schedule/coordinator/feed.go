@@ -32,7 +32,7 @@ type SavedStep struct {
 func (saved *SavedStep) getLastStep() world.Step { return saved.Step + max(saved.IdleStepCount-1, 0) }
 
 // AppendSteps decodes the records of a pb.FollowResponse. It needs no Core, so feeds can call it concurrently.
-// Neither a Core nor a Mirror retains a SavedStep, so the caller may reuse steps.
+// The caller may reuse steps after Mirror.ApplySteps, or at StepsReceived.Release.
 func AppendSteps(steps []SavedStep, batch []byte) (_ []SavedStep, err error) {
 	for record := new(world.Record); len(batch) > 0; {
 		batch, err = world.DecodeRecord(batch, record)

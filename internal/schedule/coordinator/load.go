@@ -236,7 +236,11 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 
 // handleRollback aborts the load, because a shard contradicts the steps that its feed has delivered.
 func (core *Core) handleRollback(run *activeRun, shard int, mismatch string) {
-	core.abortRun(run, fmt.Errorf("shard %d %s", shard, mismatch))
+	core.abortRun(run, newRollbackError(shard, mismatch))
+}
+
+func newRollbackError(shard int, mismatch string) error {
+	return fmt.Errorf("shard %d %s", shard, mismatch)
 }
 
 // afterLoad calls callback once the run is loaded, is newly found inconsistent, or has ended.

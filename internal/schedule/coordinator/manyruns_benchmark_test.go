@@ -22,8 +22,8 @@ import (
 
 const (
 	// A call takes 0.5 to 1.5 times meanCallTicks, and its record is saved saveTicks later.
-	meanCallTicks, saveTicks = 1000, 3
-	slotsPerWorker           = 13
+	meanCallTicks, saveTicks     = 1000, 3
+	slotsPerWorker, runsPerGroup = 13, 20
 	// A feed of one of many runs collects steps for feedTicks times the number of shards.
 	feedTicks, minPacedRunCount = 70, 64
 	warmupTicks, windowTicks    = 15_000, 10_000
@@ -181,7 +181,7 @@ func (cluster *modelCluster) submitRun(agentCount int, edit func(*pb.Run)) *mode
 	return run
 }
 
-// submitTowns gives the runs a quarter to four times agentCount agents, and groups of 20.
+// submitTowns gives the runs a quarter to four times agentCount agents.
 func (cluster *modelCluster) submitTowns(runCount, agentCount int) {
 	const sizeCount = 9
 	var specs [sizeCount]*pb.RunSpec
@@ -197,7 +197,7 @@ func (cluster *modelCluster) submitTowns(runCount, agentCount int) {
 		trace := traces[index%sizeCount]
 		cluster.submitRun(trace.AgentCount, func(entry *pb.Run) {
 			entry.Spec = proto.CloneOf(specs[index%sizeCount])
-			entry.Spec.Group = fmt.Sprint("group-", index/20)
+			entry.Spec.Group = fmt.Sprint("group-", index/runsPerGroup)
 			entry.Spec.Model.Urls = []string{"http://a/step", "http://b/step", "http://c/step", "http://d/step"}
 			entry.Spec.Model.CallsPerEndpoint = 100_000
 		}).trace = trace
@@ -212,7 +212,7 @@ func (run *modelRun) buildStep(step world.AgentStep) SavedStep {
 	if run.trace != nil {
 		frame := run.trace.GetFrame(step.Step)
 		saved.Position, saved.Public.Step = frame.Positions[step.Agent], frame.PublicSteps[step.Agent]
-		saved.Latency = meanCallTicks * tickDuration
+		saved.Public.Bytes, saved.Latency = replayValue, meanCallTicks*tickDuration
 	}
 	return saved
 }
@@ -269,7 +269,7 @@ func (cluster *modelCluster) takeEvents() []Event {
 	for _, feed := range due.feeds {
 		feed.savedStepCount += int64(len(feed.unsent))
 		progress := &pb.Progress{Generation: feed.run.generation, SavedSteps: feed.savedStepCount}
-		events, feed.unsent = append(events, StepsReceived{feed.operation, feed.unsent, progress}), nil
+		events, feed.unsent = append(events, StepsReceived{feed.operation, feed.unsent, progress, nil}), nil
 	}
 	*due = dueEvents{}
 	return events

@@ -160,7 +160,7 @@ func (r *replay) takeEvents() []Event {
 		if len(steps) > 0 {
 			due.events = append(due.events, StepsReceived{r.feeds[shard], steps, &pb.Progress{
 				Generation: r.generation, SavedSteps: r.savedSteps[shard], IdleSteps: r.idleSteps[shard],
-			}})
+			}, nil})
 		}
 	}
 	return due.events

@@ -99,6 +99,21 @@ func (core *Core) cancelOperationsOf(owner *load) {
 }
 
 func (event StepsReceived) applyTo(core *Core) {
+	if core.collectsEvents() {
+		core.collectedSteps = append(core.collectedSteps, event)
+	} else {
+		core.deliverSteps(event)
+		event.release()
+	}
+}
+
+func (event StepsReceived) release() {
+	if event.Release != nil {
+		event.Release()
+	}
+}
+
+func (core *Core) deliverSteps(event StepsReceived) {
 	if following := core.operations[event.Operation]; following != nil {
 		defer core.containPanic(core.runs[following.Run])
 		following.onSteps(event)

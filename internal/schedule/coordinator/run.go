@@ -30,6 +30,7 @@ type activeRun struct {
 	provenanceState
 	stepCapState
 	cache cacheMonitor
+	round roundSteps
 	// panicTimes has the recent panics of its loads.
 	panicTimes []time.Duration
 

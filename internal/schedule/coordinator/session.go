@@ -43,6 +43,7 @@ func (event SessionOpened) applyTo(core *Core) {
 		core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{Session: opened.id})
 		return
 	} else if previous != nil {
+		core.deliverCollectedReports(previous.id)
 		core.endReplacedSession(previous)
 	}
 	core.sessions[opened.id], core.workerSessions[opened.workerID] = opened, opened
@@ -54,6 +55,15 @@ func (event SessionOpened) applyTo(core *Core) {
 }
 
 func (event MessageReceived) applyTo(core *Core) {
+	if core.collectsEvents() && hasOnlyReports(event.Message) {
+		core.collectedReports = append(core.collectedReports, event)
+	} else {
+		core.deliverCollectedReports(event.Session)
+		core.deliverMessage(event)
+	}
+}
+
+func (core *Core) deliverMessage(event MessageReceived) {
 	switch receiver := core.sessions[event.Session]; {
 	case receiver == nil:
 	case receiver.heldMessages != nil:
@@ -64,6 +74,7 @@ func (event MessageReceived) applyTo(core *Core) {
 }
 
 func (event SessionClosed) applyTo(core *Core) {
+	core.deliverCollectedReports(event.Session)
 	if closed := core.sessions[event.Session]; closed != nil {
 		if event.WasSilent {
 			core.dispatcher.ExpireWorker(core.now, closed.workerID)

@@ -141,6 +141,6 @@ func TestViewsOmitDerivedStepsUntilTheyAreSaved(t *testing.T) {
 		AgentStep: world.AgentStep{Step: 1}, Position: world.Position{X: 1}, IdleStepCount: 2, Idle: f.shards[0].idle,
 	}
 	span.Idle.Path, f.shards[0].clock = world.Path{2, 0}, 2
-	f.handleEvents(StepsReceived{f.shards[0].following.ID, []SavedStep{span}, f.shards[0].getProgress()})
+	f.handleEvents(StepsReceived{f.shards[0].following.ID, []SavedStep{span}, f.shards[0].getProgress(), nil})
 	requireViews(2)
 }

@@ -40,6 +40,14 @@ func (budgets valueBudgets) divide(count int) valueBudgets {
 	}
 }
 
+// addDifference adds what a share has gained since it was previous.
+func (budgets *valueBudgets) addDifference(share, previous valueBudgets) {
+	budgets.public += share.public - previous.public
+	budgets.private += share.private - previous.private
+	budgets.path += share.path - previous.path
+	budgets.message += share.message - previous.message
+}
+
 // valueTable holds each agent's clock and private value, and accounts for the public
 // values in the scoreboard.
 type valueTable struct {

@@ -15,14 +15,16 @@ import (
 //  1. activeRuns has every run whose needsDecisions is true. It omits most paused runs.
 //  2. Unless such a run is in changedRuns, the queue has it if it isStartable, and deadlines has its getDeadline.
 //
-// Each method that could break one of them calls activate. Only a run that isDeferred may break the second, until
-// the next full pass.
+// Each method that could break one of them calls activate.
 
 const (
 	fullPassInterval = 100 * time.Millisecond
 	// A decision is a full pass anyway if that visits at most maxExtraVisitCount further runs.
 	maxExtraVisitCount = 4
-	noDeadline         = time.Duration(math.MaxInt64)
+	// Among many runs, a submission, a session or a failure brings no full pass before this time for each of them has
+	// passed since the last. Otherwise a few hundred such events a second would take all of the caller's time.
+	minFullPassIntervalPerRun = 50 * time.Microsecond
+	noDeadline                = time.Duration(math.MaxInt64)
 )
 
 type runDeadline struct {
@@ -48,13 +50,6 @@ func (run *Run) activate() {
 	}
 }
 
-// activateUnlessDeferred follows a success, a saved step or new progress, which are nearly all events.
-func (run *Run) activateUnlessDeferred() {
-	if !run.isDeferred {
-		run.activate()
-	}
-}
-
 func (run *Run) markChanged() {
 	dispatcher := run.dispatcher
 	run.isChanged, dispatcher.changedRuns = true, append(dispatcher.changedRuns, run)
@@ -77,13 +72,21 @@ func (run *Run) callWithContainment(visit func(*Run)) {
 	visit(run)
 }
 
+func (dispatcher *Dispatcher) getFullPassTime() time.Duration {
+	return max(dispatcher.nextFullPassTime, dispatcher.minFullPassTime)
+}
+
+func (dispatcher *Dispatcher) getHealthCheckTime() time.Duration {
+	return max(dispatcher.nextHealthCheckTime, dispatcher.minFullPassTime)
+}
+
 // beginPass adds to changedRuns the other runs that the decision must visit.
 func (dispatcher *Dispatcher) beginPass(now time.Duration) {
 	for deadlines := &dispatcher.deadlines; len(*deadlines) > 0 && (*deadlines)[0].time <= now; {
 		(*deadlines)[0].run.activate()
 		deadlines.update((*deadlines)[0], false)
 	}
-	dispatcher.isFullPass = now >= min(dispatcher.nextFullPassTime, dispatcher.nextHealthCheckTime) ||
+	dispatcher.isFullPass = now >= min(dispatcher.getFullPassTime(), dispatcher.getHealthCheckTime()) ||
 		len(dispatcher.activeRuns) <= len(dispatcher.changedRuns)+maxExtraVisitCount
 	if dispatcher.isFullPass {
 		dispatcher.nextFullPassTime = now + fullPassInterval
@@ -96,11 +99,15 @@ func (dispatcher *Dispatcher) beginPass(now time.Duration) {
 
 // endPass restores the invariants for changedRuns, and empties it.
 func (dispatcher *Dispatcher) endPass(now time.Duration) {
+	count := len(dispatcher.activeRuns)
+	if dispatcher.isFullPass && count >= minManyRunCount && now >= dispatcher.minFullPassTime {
+		dispatcher.minFullPassTime = now + min(time.Duration(count)*minFullPassIntervalPerRun, fullPassInterval/2)
+	}
 	for _, run := range dispatcher.changedRuns {
 		if run.abortCause != nil {
 			dispatcher.pending.AbortedRuns = append(dispatcher.pending.AbortedRuns, run.uid)
 		}
-		run.isChanged, run.isDeferred = false, run.isRunning() && run.defersScoreboardWork()
+		run.isChanged = false
 		if run.queued.runningCount != run.callCounts.running || run.queued.position == 0 {
 			dispatcher.queue.updateRun(now, run)
 		}
@@ -142,10 +149,7 @@ func (run *Run) getDeadline() time.Duration {
 			deadline = min(deadline, candidate)
 		}
 	}
-	if run.hasScoreboardWork() {
-		addDeadline(dispatcher.nextFullPassTime, true)
-		addDeadline(0, !run.defersScoreboardWork())
-	}
+	addDeadline(0, run.hasScoreboardWork())
 	addDeadline(run.retries.probeTimers.getEarliest())
 	addDeadline(run.retries.backoffTimers.getEarliest())
 	addDeadline(run.retries.retryAfterTimers.getEarliest())
@@ -155,7 +159,7 @@ func (run *Run) getDeadline() time.Duration {
 	for _, startTime := range [...]time.Duration{run.limiter.GetNextStartTime(), run.ready.GetNextMoveTime()} {
 		addDeadline(startTime, startTime > dispatcher.decisionTime && run.hasStartableStep())
 	}
-	addDeadline(dispatcher.nextHealthCheckTime, run.needsHealthCheck())
+	addDeadline(dispatcher.getHealthCheckTime(), run.needsHealthCheck())
 	addDeadline(run.speculation.nextScanTime, run.speculation.needsScan() && dispatcher.cluster.HasFreeSlot())
 	return deadline
 }

@@ -1,5 +1,7 @@
 package dispatch
 
+import "time"
+
 // A run's agents, queues and keys leave the CPU caches if many runs take turns call by call, and each of its saved
 // steps then needs a message of its own. So a selected run starts a burst of calls, and afterward waits until the
 // others have caught up. journal/many-active-runs.md has the measurements.
@@ -36,11 +38,11 @@ func (dispatcher *Dispatcher) countBurstStart(run *Run) {
 }
 
 // continuesBurst is false once a run of the same group has a higher priority and a ready step.
-func (dispatcher *Dispatcher) continuesBurst() bool {
+func (dispatcher *Dispatcher) continuesBurst(now time.Duration, isPrefetch bool) bool {
 	burst := &dispatcher.burst
 	if burst.remainingCount <= 0 {
 		return false
 	}
 	lanes := burst.run.group.lanes
-	return len(lanes) > 0 && lanes[0].runs[0].priority <= burst.run.priority
+	return len(lanes) > 0 && lanes[0].runs[0].priority <= burst.run.priority && burst.run.canStartCall(now, isPrefetch)
 }

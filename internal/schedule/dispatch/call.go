@@ -172,25 +172,27 @@ func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
 		defer call.run.uid.TagPanic()
 	}
 	previous := call.state
+	if state.occupiesSlot() && !previous.occupiesSlot() {
+		dispatcher.countSlot(call, 1)
+	} else if previous.occupiesSlot() && !state.occupiesSlot() {
+		dispatcher.countSlot(call, -1)
+		dispatcher.offerWorker(call.worker)
+	}
 	dispatcher.countCall(call, -1)
 	call.state = state
 	dispatcher.countCall(call, 1)
 	if call.run != nil {
-		if isRoutine := state == callSucceeded || previous == callSucceeded && state == callEnded; isRoutine {
-			call.run.activateUnlessDeferred()
-		} else {
-			call.run.activate()
-		}
+		call.run.activate()
 		call.run.ready.SetRunningCount(call.run.callCounts.running)
 	}
 
-	if previous.occupiesSlot() && !state.occupiesSlot() {
-		dispatcher.offerWorker(call.worker)
-	}
-	if state.isHeld() && !previous.isHeld() {
-		dispatcher.heldCalls.addCall(call)
-	} else if previous.isHeld() && !state.isHeld() {
+	switch isReleased := previous.isHeld() && !state.isHeld(); {
+	case isReleased && call.defersSharedEffects():
+		call.run.effects.releasedCalls = append(call.run.effects.releasedCalls, call)
+	case isReleased:
 		dispatcher.heldCalls.removeCall(call)
+	case state.isHeld() && !previous.isHeld():
+		dispatcher.heldCalls.addCall(call)
 	}
 	if state == callDisconnected {
 		call.run.disconnectedCalls[call] = struct{}{}
@@ -204,22 +206,25 @@ func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
 	}
 }
 
-// countCall adds delta to each counter that includes the call.
-func (dispatcher *Dispatcher) countCall(call *call, delta int) {
-	if worker := call.worker; call.state.occupiesSlot() {
-		dispatcher.statistics.BusySlotCount -= min(worker.BusySlotCount, worker.announcedSlotCount)
-		worker.BusySlotCount += delta
-		dispatcher.statistics.BusySlotCount += min(worker.BusySlotCount, worker.announcedSlotCount)
-		if call.endpoint != nil {
-			call.endpoint.CallCount += delta
-			if !call.isWaiting {
-				call.endpoint.RunningCount += delta
-			}
-			if call.isolated != nil {
-				call.isolated.RunningCount += delta
-			}
+// countSlot adds delta to each counter that includes a call that occupies a slot, except those of its run.
+func (dispatcher *Dispatcher) countSlot(call *call, delta int) {
+	worker := call.worker
+	dispatcher.statistics.BusySlotCount -= min(worker.BusySlotCount, worker.announcedSlotCount)
+	worker.BusySlotCount += delta
+	dispatcher.statistics.BusySlotCount += min(worker.BusySlotCount, worker.announcedSlotCount)
+	if call.endpoint != nil {
+		call.endpoint.CallCount += delta
+		if !call.isWaiting {
+			call.endpoint.RunningCount += delta
+		}
+		if call.isolated != nil {
+			call.isolated.RunningCount += delta
 		}
 	}
+}
+
+// countCall adds delta to each counter of the call's run that includes it.
+func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 	if call.run == nil {
 		return
 	}
@@ -228,6 +233,8 @@ func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 		counts.running += delta
 		if call.kind.isSpeculative() {
 			counts.speculative += delta
+		}
+		if call.kind.isSpeculative() && !call.defersSharedEffects() {
 			dispatcher.speculativeCount += delta
 		}
 	case call.state.occupiesSlot():
@@ -258,14 +265,17 @@ func (run *Run) cancelCall(call *call) {
 // abortCall detaches a call, and tells the worker unless it is already saving the
 // result. A running call keeps its slot in unreportedState until its report arrives.
 func (dispatcher *Dispatcher) abortCall(call *call, unreportedState callState) {
-	if call.state == callRunning || call.state == callSucceeded && call.kind != kindOrdinary ||
-		call.awaitsOtherCalls() {
-		dispatcher.pending.Cancels = append(dispatcher.pending.Cancels, call.getAssignment())
-	}
+	needsCancel := call.state == callRunning || call.state == callSucceeded && call.kind != kindOrdinary ||
+		call.awaitsOtherCalls()
 	if call.state == callRunning {
 		dispatcher.setCallState(call, unreportedState)
 	} else {
 		dispatcher.setCallState(call, callEnded)
+	}
+	if needsCancel && call.defersSharedEffects() {
+		call.run.effects.abortedCalls = append(call.run.effects.abortedCalls, call)
+	} else if needsCancel {
+		dispatcher.requestCancel(call)
 	}
 }
 
@@ -277,7 +287,10 @@ func (dispatcher *Dispatcher) findCall(id WorkerID, callID CallID) *call {
 // FinishCall processes a worker's report. The slot is free at once; a successful
 // call keeps its lease until the step is saved.
 func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report *pb.CallReport) {
-	call := dispatcher.findCall(id, CallID(report.GetCallId()))
+	dispatcher.finishCall(now, dispatcher.findCall(id, CallID(report.GetCallId())), report)
+}
+
+func (dispatcher *Dispatcher) finishCall(now time.Duration, call *call, report *pb.CallReport) {
 	if call == nil || !call.state.occupiesSlot() {
 		return
 	}

@@ -106,27 +106,29 @@ type Dispatcher struct {
 	// Unless ContainsPanics, every panic reaches the caller.
 	ContainsPanics bool
 
-	runs            []*Run
-	workers         map[WorkerID]*worker
-	cluster         *routing.Cluster
-	heldCalls       callIndex
-	timers          timerHeap
-	random          *rand.Rand
-	runsByUID       map[world.RunUID]*Run
-	registry        *budget.Registry
-	nextRound       saveRound
-	drainingWorkers map[*worker]struct{}
+	runs      []*Run
+	workers   map[WorkerID]*worker
+	cluster   *routing.Cluster
+	heldCalls callIndex
+	timers    timerHeap
+	random    *rand.Rand
+	runsByUID map[world.RunUID]*Run
+	registry  *budget.Registry
+	// nextRound starts at minSaveRoundTime at the earliest.
+	nextRound        saveRound
+	minSaveRoundTime time.Duration
+	drainingWorkers  map[*worker]struct{}
 	// cacheHolders has each worker whose cachedValues may not be empty.
 	cacheHolders map[WorkerID]*worker
 	// endedWorkers has the last session of each worker of registry that has none now.
 	endedWorkers map[WorkerID]*worker
 
 	// These belong to activeruns.go. isFullPass describes the latest decision.
-	activeRuns, changedRuns []*Run
-	deadlines               indexedHeap[*runDeadline]
-	isFullPass              bool
-	nextFullPassTime        time.Duration
-	queue                   runQueue
+	activeRuns, changedRuns           []*Run
+	deadlines                         indexedHeap[*runDeadline]
+	isFullPass                        bool
+	nextFullPassTime, minFullPassTime time.Duration
+	queue                             runQueue
 	// shares and saveDelay cover all runs as of the latest full pass.
 	shares    slotShares
 	saveDelay time.Duration
@@ -138,6 +140,10 @@ type Dispatcher struct {
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
 	recheckQueue                          []*call
 	nextUnsavedScanTime, nextHangScanTime time.Duration
+	// overtakenCalls wait for the next decision to schedule their cancels.
+	overtakenCalls []*call
+	// sortedReports is scratch space of FinishCalls.
+	sortedReports []callReport
 	// holdEndTimes, which may be nil, has the workers whose results were abandoned. It outlasts their sessions.
 	holdEndTimes map[WorkerID]time.Duration
 	// disconnectedWorkers has the ended sessions with unreportedCalls.
@@ -154,7 +160,7 @@ type Dispatcher struct {
 	overloadEndTime time.Duration
 	// pending collects decisions; returned is the buffer that the caller holds.
 	pending, returned Decisions
-	// truncated is set when Decide stopped at maxStartsPerDecision or at startLimiter.
+	// truncated is set when Decide stopped at getMaxStartCount or at startLimiter.
 	truncated    bool
 	startLimiter startLimiter
 	burst        startBurst
@@ -200,8 +206,9 @@ func (dispatcher *Dispatcher) GetStatistics() Statistics { return dispatcher.sta
 // is valid until its next call.
 func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.decisionTime = now
+	dispatcher.scheduleOvertakenCancels(now)
 	dispatcher.timers.fireExpired(now)
-	dispatcher.startSaveRound()
+	dispatcher.startSaveRound(now)
 	dispatcher.beginPass(now)
 	dispatcher.Executor.Run(len(dispatcher.changedRuns), func(index int) {
 		dispatcher.changedRuns[index].drainScoreboard()
@@ -255,7 +262,8 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	startLimiter := &dispatcher.startLimiter
 	if dispatcher.truncated && startLimiter.allowsStart(dispatcher.decisionTime) ||
-		len(dispatcher.recheckQueue)+len(dispatcher.nextRound.sessions) > 0 {
+		len(dispatcher.recheckQueue) > 0 ||
+		len(dispatcher.nextRound.sessions) > 0 && dispatcher.minSaveRoundTime <= dispatcher.decisionTime {
 		return 0, true
 	}
 	deadline, ok = dispatcher.timers.getEarliest()
@@ -265,7 +273,8 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 		}
 	}
 	addDeadline(startLimiter.nextStartTime+startGroupInterval, dispatcher.truncated)
-	addDeadline(dispatcher.nextFullPassTime, !dispatcher.isFullPass)
+	addDeadline(dispatcher.minSaveRoundTime, len(dispatcher.nextRound.sessions) > 0)
+	addDeadline(dispatcher.getFullPassTime(), !dispatcher.isFullPass)
 	if len(dispatcher.deadlines) > 0 {
 		addDeadline(dispatcher.deadlines[0].time, true)
 	}
@@ -282,9 +291,10 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 		dispatcher.queue.updateRun(now, run)
 	}
 	dispatcher.truncated = false
-	startCount := dispatcher.startQueuedCalls(now, false, maxStartsPerDecision)
+	maxCount := dispatcher.getMaxStartCount()
+	startCount := dispatcher.startQueuedCalls(now, false, maxCount)
 	if !dispatcher.truncated && dispatcher.allowsPrefetch() {
-		dispatcher.startQueuedCalls(now, true, maxStartsPerDecision-startCount)
+		dispatcher.startQueuedCalls(now, true, maxCount-startCount)
 	}
 }
 
@@ -299,10 +309,14 @@ func (dispatcher *Dispatcher) startQueuedCalls(now time.Duration, isPrefetch boo
 			break
 		}
 		run.activate()
-		if run.startQueuedCall(now, isPrefetch) {
+		for run.startQueuedCall(now, isPrefetch) {
 			startCount++
 			dispatcher.startLimiter.countStart(now)
 			dispatcher.countBurstStart(run)
+			if startCount == maxCount || !dispatcher.startLimiter.allowsStart(now) ||
+				!dispatcher.hasCapacity(isPrefetch) || !dispatcher.continuesBurst(now, isPrefetch) {
+				break
+			}
 		}
 		dispatcher.queue.updateRun(now, run)
 	}
@@ -328,13 +342,21 @@ func (run *Run) startQueuedCall(now time.Duration, isPrefetch bool) (isStarted b
 	return true
 }
 
+// hasCapacity reports whether a worker has a free slot, or with isPrefetch, can take a waiting task.
+func (dispatcher *Dispatcher) hasCapacity(isPrefetch bool) bool {
+	if isPrefetch {
+		return dispatcher.cluster.HasPrefetchCapacity()
+	}
+	return dispatcher.cluster.HasFreeSlot()
+}
+
 func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run {
-	if cluster := dispatcher.cluster; isPrefetch && !cluster.HasPrefetchCapacity() ||
-		!isPrefetch && !cluster.HasFreeSlot() {
+	switch {
+	case !dispatcher.hasCapacity(isPrefetch):
 		return nil
-	}
-	if dispatcher.continuesBurst() && dispatcher.burst.run.canStartCall(now, isPrefetch) {
+	case dispatcher.continuesBurst(now, isPrefetch):
 		return dispatcher.burst.run
+	default:
+		return dispatcher.queue.selectRun(now, isPrefetch)
 	}
-	return dispatcher.queue.selectRun(now, isPrefetch)
 }

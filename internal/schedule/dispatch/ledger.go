@@ -11,6 +11,10 @@ import (
 // countRetention is how long after its last session a returning worker can still correct the ledgers.
 const countRetention = 10 * time.Minute
 
+// Among many runs, a saveRound takes the caller about a tenth of saveRoundIntervalPerLedger for each. Without such a
+// pause between two, workers that lose their sessions to an overload would prolong it.
+const saveRoundIntervalPerLedger = 500 * time.Microsecond
+
 func (run *Run) getDemand() budget.Demand {
 	demand := budget.Demand{HasUnreportedCalls: run.callCounts.running+run.unreportedCallCount > 0}
 	if run.isRunning() && !run.yieldsReservation() {
@@ -94,8 +98,8 @@ func (dispatcher *Dispatcher) scheduleCountExpiry(ended *worker) {
 	})
 }
 
-func (dispatcher *Dispatcher) startSaveRound() {
-	if len(dispatcher.nextRound.sessions) == 0 {
+func (dispatcher *Dispatcher) startSaveRound(now time.Duration) {
+	if len(dispatcher.nextRound.sessions) == 0 || now < dispatcher.minSaveRoundTime {
 		return
 	}
 	round := new(dispatcher.nextRound)
@@ -109,6 +113,9 @@ func (dispatcher *Dispatcher) startSaveRound() {
 			run.ledgerWaiters = append(run.ledgerWaiters, ledgerWaiter{round, version})
 			round.pendingCount++
 		}
+	}
+	if round.pendingCount > minManyRunCount {
+		dispatcher.minSaveRoundTime = now + time.Duration(round.pendingCount)*saveRoundIntervalPerLedger
 	}
 	dispatcher.countDown(round)
 }

@@ -25,10 +25,12 @@ const (
 // ReportPolicy has the thresholds at which workers begin to collect their reports. Tests lower them.
 type ReportPolicy struct {
 	MinWorkerCount, MinSlotsPerWorker, MinCallsPerSecond, MinReadyStepsPerSlot int
+	// From MinRoundRunCount running runs, the coordinator then works in rounds. 0 selects minManyRunCount.
+	MinRoundRunCount int
 }
 
 var defaultReportPolicy = ReportPolicy{
-	minBatchingWorkerCount, minBatchingSlotsPerWorker, minBatchingCallsPerSecond, minReadyStepsPerSlot,
+	minBatchingWorkerCount, minBatchingSlotsPerWorker, minBatchingCallsPerSecond, minReadyStepsPerSlot, minManyRunCount,
 }
 
 // selectReportInterval returns 0 unless every running run can start its calls as waiting tasks,

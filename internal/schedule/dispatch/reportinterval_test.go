@@ -139,25 +139,3 @@ func TestAmongManyRunsOnlyTheSumOfTheQueuesMustBeLong(t *testing.T) {
 	}
 	require.Positive(t, sweep.GetStatistics().ReportInterval)
 }
-
-func TestRoutineEventsOfManyRunsWithLongQueuesWaitForAFullPass(t *testing.T) {
-	const workerCount, slotCount = minBatchingWorkerCount, minBatchingSlotsPerWorker
-	fixture := newFixture(t, slices.Repeat([]int32{slotCount}, workerCount)...)
-	fixture.ReportPolicy = ReportPolicy{workerCount, slotCount, 1, minReadyStepsPerSlot}
-	runs, sweep := fixture.addRuns(2*minManyRunCount, 256, &pb.Model{}), &sweepFixture{fixture: fixture}
-	sweep.unreported = sweep.takeStarts(0)
-	for range 3 {
-		sweep.finishRunningCalls(time.Second)
-	}
-	sweep.takeStarts(time.Second)
-	saved := sweep.unreported[0]
-	run := runs[saved.Run-1]
-	sweep.saveSteps(saved)
-	require.False(t, run.isChanged)
-	sweep.takeStarts(fullPassInterval)
-	require.True(t, run.agents[saved.Agent].IsReleased)
-
-	failed := sweep.unreported[1]
-	sweep.reportOutcome(failed, pb.Outcome_OUTCOME_FAILED)
-	require.True(t, runs[failed.Run-1].isChanged)
-}

@@ -38,16 +38,17 @@ type Run struct {
 	abortCause error
 	// These are set while the run is in Dispatcher.activeRuns and changedRuns. RemoveRun sets isChanged for good.
 	isActive, isChanged bool
-	// isDeferred is set if the run's routine events may wait for the next full pass.
-	isDeferred bool
-	deadline   runDeadline
-	queued     queuedRun
-	group      *group
-	priority   int32
+	deadline            runDeadline
+	queued              queuedRun
+	group               *group
+	priority            int32
 	// sequenceNumber is the order of AddRun.
 	sequenceNumber int
 	// calls has those whose state isHeld.
-	calls []*call
+	calls   []*call
+	effects sharedEffects
+	// roundReports is scratch space of sortReportsByRun.
+	roundReports []callReport
 
 	// agents is nil until Load, or until a worker announces one of them.
 	agents      []agentState
@@ -246,7 +247,7 @@ func (run *Run) Advance(agent world.AgentIndex, state world.State) {
 
 // AdvanceWithLatency is Advance for a record with that world.Record.Latency, which is 0 if unknown.
 func (run *Run) AdvanceWithLatency(agent world.AgentIndex, state world.State, latency time.Duration) {
-	run.activateUnlessDeferred()
+	run.activate()
 	if !run.isWithheld(agent) { // Only a call earns credit for extra calls.
 		run.speculation.observeStep(agent, state)
 	}

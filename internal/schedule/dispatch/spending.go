@@ -28,7 +28,7 @@ func (run *Run) isWithinLimits() bool {
 
 // SetProgress reports the sum of the shards' progress: before Start, and then whenever it changes.
 func (run *Run) SetProgress(progress *pb.Progress) {
-	run.activateUnlessDeferred()
+	run.activate()
 	run.ledger.SetProgress(progress)
 }
 

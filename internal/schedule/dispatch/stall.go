@@ -178,7 +178,7 @@ func (dispatcher *Dispatcher) listSilentWorkers(now time.Duration) map[*Run][]*w
 
 // checkEndpoints updates the conditions of all endpoints, and repeats stalled calls.
 func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
-	if now < dispatcher.nextHealthCheckTime {
+	if now < dispatcher.getHealthCheckTime() {
 		return
 	}
 	silentWorkers := dispatcher.listSilentWorkers(now)

@@ -50,21 +50,30 @@ func (run *Run) isReleased(step world.AgentStep) bool {
 	return run.agents[step.Agent].IsReleased && step.Step == run.getNextStep(step.Agent)
 }
 
-// defersScoreboardWork reports whether the run's queue lasts until the next full pass. That pass then checks more steps
-// for each load of the scoreboard into the CPU caches, and is long enough to use several cores.
-func (run *Run) defersScoreboardWork() bool {
-	dispatcher := run.dispatcher
-	return dispatcher.statistics.ReportInterval >= fullPassInterval && dispatcher.shares.runCount >= minManyRunCount &&
-		run.ready.Len() > run.callCounts.running/2
-}
-
 // drainScoreboard fills readyBuffer. It changes nothing of the dispatcher or of another run.
 func (run *Run) drainScoreboard() {
 	defer run.ContainPanic()
 	run.readyBuffer = run.readyBuffer[:0]
-	if run.board != nil && run.abortCause == nil && (run.dispatcher.isFullPass || !run.defersScoreboardWork()) {
+	if run.board != nil && run.abortCause == nil {
 		run.readyBuffer = run.board.DrainReady(run.readyBuffer)
+		run.acceptPlainSteps()
 	}
+}
+
+// acceptPlainSteps does the first part of collectReadySteps, as far as that writes only to the run.
+func (run *Run) acceptPlainSteps() {
+	if run.capExcess > 0 || run.guesses.isUsed || len(run.retries.states) > 0 {
+		return
+	}
+	count := 0
+	for ; count < len(run.readyBuffer); count++ {
+		run.preloadAgents(run.readyBuffer, count)
+		if run.agents[run.readyBuffer[count]].calls != nil {
+			break
+		}
+		run.acceptReadyStep(run.readyBuffer[count])
+	}
+	run.readyBuffer = slices.Delete(run.readyBuffer, 0, count)
 }
 
 // collectReadySteps follows drainScoreboard.

@@ -126,6 +126,9 @@ func (queue *Queue) findHolderRoute(
 // selectWorker returns a worker that can take a task and has recently run the agent, or nil.
 func (state *Agent) selectWorker(target routing.Route, isPrefetch bool) *routing.Worker {
 	other := target.PeekWorker(isPrefetch)
+	if other.TakesBatches && !state.FetchesPrivate { // The tasks of a burst then share a message and their settings.
+		return nil
+	}
 	for _, holder := range state.affinity.workers {
 		if target.CanUseWorker(holder) && holder.CanTakeTask(isPrefetch) {
 			busySlotCount := holder.BusySlotCount

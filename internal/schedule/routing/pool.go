@@ -66,6 +66,7 @@ func (pool *workerPool) peekFull() *Worker {
 			return pool.full[0].worker
 		}
 		pool.full[0].isPooledAsFull = false
+		pool.preloadFullWorkers()
 	}
 	return nil
 }

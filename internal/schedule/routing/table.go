@@ -138,8 +138,11 @@ func (table *Table) countUses(delta int) {
 
 // FindRoute returns the route that leads to endpoint, which may be nil.
 func (table *Table) FindRoute(endpoint *Endpoint) (Route, bool) {
-	if len(table.routes) > 0 && table.routes[0].Endpoint == endpoint { // The map would miss the CPU caches.
-		return table.routes[0], true
+	const maxScannedCount = 8 // The map would miss the CPU caches.
+	for index := range min(len(table.routes), maxScannedCount) {
+		if table.routes[index].Endpoint == endpoint {
+			return table.routes[index], true
+		}
 	}
 	route, ok := table.byEndpoint[endpoint]
 	return route, ok

@@ -12,6 +12,7 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/schedule/coordinator"
 	"outstep/internal/schedule/dispatch"
+	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/server/query"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
@@ -22,6 +23,8 @@ const (
 	// The queue holds the whole backlog of workers' messages, so that the wait in it measures an overload of the loop.
 	// Those messages have no records, and each task gets one report of at most 5 KiB, so the slots bound their size.
 	actionQueueLength = 32 << 10
+	// A feed's message of up to maxSmallFeedBytes is queued like them, since many runs send hundreds during one round.
+	maxSmallFeedBytes = 4 << 10
 	// maxLargeActionCount bounds the other actions, whose total size the slots do not limit.
 	maxLargeActionCount = 256
 	// Events get as long as the previous decision took, if that is more. Decisions would otherwise displace them.
@@ -64,6 +67,9 @@ type driver struct {
 	replies          map[coordinator.RequestID]chan<- coordinator.Reply
 	pacer            messagePacer
 	publishedMetrics dispatch.Statistics
+	execution        scoreboard.Execution
+	// receivers is scratch space of distributeTasks.
+	receivers []*session
 }
 
 // newDriver reads the catalog and roster. The local store is current, because leadership is
@@ -71,7 +77,7 @@ type driver struct {
 func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseFunc, term uint64) (*driver, error) {
 	driver := &driver{
 		ctx: ctx, stop: stop, group: service.group, cluster: service.cluster, standbys: service.standbys, term: term,
-		shardCount:     len(service.cluster.GetRouting().GetShards()),
+		shardCount: len(service.cluster.GetRouting().GetShards()), execution: service.tuning.getExecution(),
 		commandApplied: contexts.NewSignal(), actions: make(chan func(), actionQueueLength),
 		largeActions: make(chan struct{}, maxLargeActionCount),
 		sessions:     map[coordinator.SessionID]*session{},
@@ -100,7 +106,7 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 		Seed: rand.Uint64(), ShardCount: driver.shardCount, Runs: runs, Roster: roster, Logger: slog.Default(),
 		StandbyStepCount: service.tuning.StandbyStepCount, RegionPolicy: service.tuning.RegionPolicy,
 		PathPolicy: service.tuning.PathPolicy, FailedRuns: service.failedRuns,
-		Execution: service.tuning.getExecution(), GetNeighborBuffer: getNeighborBuffer,
+		Execution: driver.execution, GetNeighborBuffer: getNeighborBuffer,
 		ReportPolicy: service.tuning.ReportPolicy, ContainsPanics: true,
 	})
 	driver.maxDirectSessionCount = cmp.Or(

@@ -62,7 +62,7 @@ func (batch *taskBatch) removeTasks() {
 type delays struct{ maxSaveDelay, taskInterval, reportInterval time.Duration }
 
 // outbox queues a session's messages, so that a slow worker never blocks the
-// loop. Its size is bounded by the worker's slot count, and by driver.limitBacklog.
+// loop. Its size is bounded by the worker's slot count, and by driver.distributeTasks.
 type outbox struct {
 	wake contexts.Signal
 	// skipsTable returns inputcodec.Encoder.SkipsTable for the next message.

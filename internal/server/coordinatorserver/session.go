@@ -36,8 +36,9 @@ type session struct {
 	end    context.CancelCauseFunc
 	// endBackpressure may run on any goroutine but the loop's.
 	endBackpressure func()
-	// newTasks is scratch space of distributeTasks.
-	newTasks []*coordinator.Task
+	// These are scratch space of distributeTasks.
+	newTasks   []*coordinator.Task
+	hasBacklog bool
 }
 
 // GetCoordinator is relay.Config.GetCoordinator.
@@ -157,10 +158,10 @@ func (driver *driver) addControls(receivers []coordinator.SessionID, add func(*p
 	}
 }
 
-// distributeTasks locks and wakes each outbox once, so that the tasks of one decision share a message.
+// distributeTasks locks and wakes each outbox once, so that the tasks of one decision share a message. It stops
+// a session's tasks while the loop builds their inputs faster than the outbox sends them.
 func (driver *driver) distributeTasks(output *coordinator.Output) {
-	const typicalReceiverCount = 64 // A constant capacity keeps the list on the stack.
-	callCount, receivers := 0, make([]*session, 0, typicalReceiverCount)
+	callCount, receivers := 0, driver.receivers
 	for index := range output.Tasks {
 		task := &output.Tasks[index]
 		if session := driver.sessions[task.Session]; session != nil {
@@ -177,17 +178,19 @@ func (driver *driver) distributeTasks(output *coordinator.Output) {
 	driver.pacer.countCalls(driver.now, callCount)
 	interval := driver.pacer.getInterval(driver.publishedMetrics, output.MaxSaveDelay)
 	delays := delays{output.MaxSaveDelay, interval, max(interval, output.ReportInterval)}
+	maxCount := max(maxQueuedNeighborCount/max(1, len(driver.sessions)), minQueuedNeighborCount)
+	driver.execution.RunRanges(len(receivers), func(first, end int) {
+		for _, session := range receivers[first:end] {
+			session.outbox.addTasks(session.newTasks, delays)
+			session.newTasks = session.newTasks[:0]
+			session.hasBacklog = session.outbox.watchBacklog(maxCount, session.endBackpressure)
+		}
+	})
 	for _, session := range receivers {
-		session.outbox.addTasks(session.newTasks, delays)
-		session.newTasks = session.newTasks[:0]
-		driver.limitBacklog(session)
+		if session.hasBacklog {
+			driver.core.Handle(driver.now, coordinator.BackpressureChanged{Session: session.id, IsActive: true})
+		}
 	}
-}
-
-// limitBacklog stops a session's tasks while the loop builds their inputs faster than the outbox sends them.
-func (driver *driver) limitBacklog(session *session) {
-	maxCount := max(maxQueuedNeighborCount/len(driver.sessions), minQueuedNeighborCount)
-	if session.outbox.watchBacklog(maxCount, session.endBackpressure) {
-		driver.core.Handle(driver.now, coordinator.BackpressureChanged{Session: session.id, IsActive: true})
-	}
+	clear(receivers)
+	driver.receivers = receivers[:0]
 }

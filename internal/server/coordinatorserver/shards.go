@@ -178,11 +178,15 @@ func (driver *driver) followShard(ctx context.Context, operation coordinator.Ope
 			return err
 		}
 		followedSteps.Add(float64(len(*steps)))
-		event := coordinator.StepsReceived{Operation: operation.ID, Steps: *steps, Progress: response.GetProgress()}
-		driver.postAction(func() {
-			driver.core.Handle(driver.now, event)
-			stepBufferPool.Put(steps)
-		})
+		event := coordinator.StepsReceived{
+			Operation: operation.ID, Steps: *steps, Progress: response.GetProgress(),
+			Release: func() { stepBufferPool.Put(steps) },
+		}
+		if len(response.GetRecords()) <= maxSmallFeedBytes {
+			driver.postSmallAction(func() { driver.core.Handle(driver.now, event) })
+		} else {
+			driver.postEvent(event)
+		}
 		if hasWaited {
 			time.Sleep(time.Duration(driver.reportInterval.Load()) / feedBatchesPerReportInterval)
 		}
