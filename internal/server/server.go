@@ -68,7 +68,7 @@ type Config struct {
 // returns nil once the node is decommissioned, and an error if a disk or the listener fails.
 func Run(ctx context.Context, config Config) error {
 	syscall.Umask(0o077) // Pebble creates its files with mode 0666.
-	getHeapBallast()
+	startHeapTuner()
 	if err := readdelay.Start(); err != nil {
 		return err
 	}
