@@ -57,6 +57,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [worker-sessions](worker-sessions.md): changing leaders, reconnecting and draining without repeating calls.
 - [worker-memory](worker-memory.md): bounding the memory of large requests, prompts and responses.
 - [worker-overhead](worker-overhead.md): the time and CPU between a response and the next call.
+- [peers](peers.md): side by side with Ray and asyncio, and why the gaps in CPU time remain.
 - [optimizations](optimizations.md): what each optimization gains by itself, and the rate against de8214a.
 - [optional-mechanisms](optional-mechanisms.md): each optimization switched off by itself, and which were deleted.
 - [peak-rate](peak-rate.md): what limited the highest rate, and the changes that recovered it.
