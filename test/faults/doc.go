@@ -54,6 +54,7 @@
 // The cases named relay_* lower the number of workers above which servers relay sessions. Those named many_workers_*
 // reach it with 240 workers on servers of one core, and also leave servers 5% to 8% of that core. Those named
 // collected_reports_* lower the thresholds at which workers hold waiting tasks and collect their reports.
+// In *_in_rounds, the coordinator collects them too.
 //
 // # Corruption
 //

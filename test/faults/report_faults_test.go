@@ -13,6 +13,7 @@ import (
 var reportCases = []targetedFault{
 	collectReports(buildManyWorkerFault("coordinator_killed", (*harness).findLeader, crashDuring)),
 	collectReports(buildManyWorkerFault("relay_frozen", findBusiestRelay, freezeDuring)),
+	useRounds(collectReports(buildManyWorkerFault("coordinator_killed", (*harness).findLeader, crashDuring))),
 }
 
 // withWaitingTasks has relays and more agents than slots, and a lookahead that often throttles agents.
@@ -34,5 +35,12 @@ func collectReports(row targetedFault) targetedFault {
 		})
 		inject(h)
 	}, overrides}
+	return row
+}
+
+// useRounds lets the coordinator collect reports and saved steps too, as it does for many runs.
+func useRounds(row targetedFault) targetedFault {
+	row.name += "_in_rounds"
+	row.options.tuning.Coordinator.ReportPolicy.MinRoundRunCount = 1
 	return row
 }
