@@ -24,7 +24,7 @@ a slower network, so no promise depends on it. Every other event is handled at o
 | Phase | Runs on |
 | --- | --- |
 | Reports, sorted by run, with the run, call, worker and next waiting call prefetched | The loop |
-| Saved steps. Each run gets an equal share of the value budgets, and defers its changes of the call index and its cancels. | Several cores |
+| Saved steps. Each run gets a share of the value budgets, and defers its changes of the call index and its cancels. | Several cores |
 | Scoreboards, and the ready queues | Several cores |
 | Starts, in the order of groups, priorities and runs | The loop |
 | Inputs, and the sessions' outboxes | Several cores |

@@ -186,10 +186,14 @@ func (core *Core) requestMirror(run *activeRun) {
 	}
 	hasResult := func(other *activeRun, _ struct{}) bool { return other.load.phase >= phaseLoaded }
 	maps.DeleteFunc(core.loadingRuns, hasResult)
-	loadingCount := len(core.loadingRuns)
+	agentCount := 0
+	for other := range core.loadingRuns {
+		agentCount += int(other.load.spec.GetAgentCount())
+	}
+	budgets := core.valueBudgets.getShare(int(load.spec.GetAgentCount()), agentCount)
 	request := Operation{Kind: Load, Run: run.uid, IDs: load.ids, Mirror: MirrorConfig{
 		Spec: load.spec, ShardCount: core.shardCount, MinStep: world.Step(load.generation.GetMinStep()),
-		Generation: load.generation.GetId(), Execution: core.execution, budgets: core.valueBudgets.divide(loadingCount),
+		Generation: load.generation.GetId(), Execution: core.execution, budgets: budgets,
 		pathPolicy: core.pathPolicy, keepsHistories: load.keepsHistories,
 	}}
 	request.PauseStep = world.Step(core.catalog.Get(run.uid).GetPauseStep())

@@ -13,7 +13,9 @@ type roundSteps struct {
 	messages []feedMessage
 	// appliedCount messages have had their steps applied.
 	appliedCount int
-	budgets      valueBudgets
+	stepCount    int
+	// budgets is what remains of the run's share, which is proportional to stepCount.
+	budgets valueBudgets
 }
 
 type feedMessage struct {
@@ -25,15 +27,16 @@ type feedMessage struct {
 
 func (core *Core) applyCollectedSteps() {
 	runs := core.groupStepsByRun()
-	share, schedules := core.valueBudgets.divide(max(1, len(runs))), make([]*dispatch.Run, len(runs))
+	budgets, stepCount, schedules := core.valueBudgets, 0, make([]*dispatch.Run, len(runs))
 	for index, run := range runs {
 		run.schedule.DeferSharedEffects()
-		schedules[index] = run.schedule
+		schedules[index], stepCount = run.schedule, stepCount+run.round.stepCount
 	}
-	core.execution.Executor.Run(len(runs), func(index int) { core.applyRoundSteps(runs[index], share) })
+	getShare := func(run *activeRun) valueBudgets { return budgets.getShare(run.round.stepCount, stepCount) }
+	core.execution.Executor.Run(len(runs), func(index int) { core.applyRoundSteps(runs[index], getShare(runs[index])) })
 	core.dispatcher.ApplySharedEffects(schedules)
 	for _, run := range runs {
-		core.valueBudgets.addDifference(run.round.budgets, share)
+		core.valueBudgets.addDifference(run.round.budgets, getShare(run))
 	}
 	for _, run := range runs {
 		core.finishRoundSteps(run)
@@ -61,6 +64,7 @@ func (core *Core) groupStepsByRun() (runs []*activeRun) {
 			runs = append(runs, run)
 		}
 		run.round.messages = append(run.round.messages, message)
+		run.round.stepCount += len(message.Steps)
 	}
 	return runs
 }

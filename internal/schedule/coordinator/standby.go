@@ -35,7 +35,7 @@ func NewStandbyConfig(
 ) MirrorConfig {
 	return MirrorConfig{
 		Spec: run.GetSpec(), ShardCount: shardCount, MinStep: minStep,
-		budgets: newValueBudgets(pathPolicy).divide(len(roster.GetStandbyRuns())), pathPolicy: pathPolicy,
+		budgets: newValueBudgets(pathPolicy).getShare(1, len(roster.GetStandbyRuns())), pathPolicy: pathPolicy,
 	}
 }
 

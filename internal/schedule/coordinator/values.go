@@ -33,11 +33,12 @@ func newValueBudgets(paths PathPolicy) valueBudgets {
 	return valueBudgets{publicByteBudget, privateByteBudget, pathByteBudget, messageByteBudget}
 }
 
-func (budgets valueBudgets) divide(count int) valueBudgets {
-	divisor := byteBudget(count)
-	return valueBudgets{
-		budgets.public / divisor, budgets.private / divisor, budgets.path / divisor, budgets.message / divisor,
+// getShare returns count/totalCount of each budget.
+func (budgets valueBudgets) getShare(count, totalCount int) valueBudgets {
+	scale := func(budget byteBudget) byteBudget {
+		return byteBudget(int64(budget) * int64(count) / int64(max(1, totalCount)))
 	}
+	return valueBudgets{scale(budgets.public), scale(budgets.private), scale(budgets.path), scale(budgets.message)}
 }
 
 // addDifference adds what a share has gained since it was previous.

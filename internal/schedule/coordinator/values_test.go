@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
@@ -41,4 +42,19 @@ func TestValueTableHoldsValuesPastTheBudgetByReference(t *testing.T) {
 
 func TestAgentValuesFitTheCacheLineThatIsPreloaded(t *testing.T) {
 	require.LessOrEqual(t, int(reflect.TypeFor[agentValues]().Size()), 64)
+}
+
+func TestConcurrentLoadsShareTheValueBudgetsByTheirAgents(t *testing.T) {
+	cluster, shares := newModelCluster(t, 1), map[world.RunUID]byteBudget{}
+	cluster.onOutput = func(output *Output) {
+		for _, operation := range output.Operations {
+			if operation.Kind == Load {
+				shares[operation.Run] = operation.Mirror.budgets.private
+			}
+		}
+	}
+	cluster.submitRun(1, func(*pb.Run) {})
+	cluster.submitRun(15, func(*pb.Run) {})
+	cluster.runTicks(20)
+	require.Equal(t, map[world.RunUID]byteBudget{1: privateByteBudget / 16, 2: privateByteBudget / 16 * 15}, shares)
 }
