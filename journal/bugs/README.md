@@ -233,6 +233,7 @@
 - [Tests failed through a shared disk and a reused port](tests-disturbed-each-other.md)
 - [steps: 5.000 was read as 5](thousands-separator-in-scenario.md)
 - [Tests failed intermittently](timing-assumptions-in-tests.md)
+- [Assumptions that repeated runs under load found](assumptions-found-under-load.md)
 - [A spreadsheet's row of totals became an agent](totals-row-became-an-agent.md)
 - [A replica with a truncated or missing log segment still voted](truncated-log-voted.md)
 - [Truncated prompts in other languages were not noticed](truncation-of-dense-text.md)
