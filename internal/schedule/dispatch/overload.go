@@ -22,7 +22,7 @@ const (
 	// The limit ends once it is unusedLimitFactor times the rate.
 	unusedLimitFactor = 4
 	startRateWindow   = time.Second
-	// The peak rate follows a lower rate within about peakRateWindow, which outlasts a garbage collection or a failover.
+	// The peak rate follows a lower rate within about peakRateWindow, which outlasts a collection or a failover.
 	peakRateWindow = 4 * time.Second
 	// A delay at fewer calls a second than minStartRate, or with fewer workers than minLimitedWorkerCount, has another
 	// cause. The runtime polls 128 sockets at once, and the backlog of one socket is read in large, cheap batches.

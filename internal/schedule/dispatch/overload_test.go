@@ -31,7 +31,7 @@ func (server *queueingServer) serveCalls(
 		handledCount := min(server.backlog, capacity/1000)
 		server.backlog -= handledCount
 		handledRate += handledCount / duration.Seconds()
-		delay := server.baseDelay + time.Duration(server.backlog / capacity * float64(time.Second))
+		delay := server.baseDelay + time.Duration(server.backlog/capacity*float64(time.Second))
 		maxDelay = max(maxDelay, delay)
 		if server.now%(200*time.Millisecond) == 0 {
 			server.limiter.updateLimit(server.now, delay)
