@@ -1080,8 +1080,10 @@ type Task struct {
 	// The call repeats the request of a saved step, to test the service.
 	IsReplay bool `protobuf:"varint,60,opt,name=is_replay,json=isReplay,proto3" json:"is_replay,omitempty"`
 	// The replay's request has a seed that derives from key_variant, so that no gateway knows its body.
-	ChangesSeed bool   `protobuf:"varint,100,opt,name=changes_seed,json=changesSeed,proto3" json:"changes_seed,omitempty"`
-	Input       *Input `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
+	ChangesSeed bool `protobuf:"varint,100,opt,name=changes_seed,json=changesSeed,proto3" json:"changes_seed,omitempty"`
+	// The task gets a slot before the waiting tasks of other runs that are not urgent.
+	IsUrgent bool   `protobuf:"varint,160,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	Input    *Input `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
 	// The record and value fetches carry it. If it differs from that of the run's previous task in the session, both
 	// sides empty the table of package inputcodec before this input.
 	Generation uint64 `protobuf:"fixed64,9,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1200,6 +1202,13 @@ func (x *Task) GetIsReplay() bool {
 func (x *Task) GetChangesSeed() bool {
 	if x != nil {
 		return x.ChangesSeed
+	}
+	return false
+}
+
+func (x *Task) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
 	}
 	return false
 }
@@ -1362,7 +1371,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
 	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\x124\n" +
 	"\n" +
-	"paced_runs\x18P \x03(\v2\x15.outstep.v1.PacedRunsR\tpacedRuns\"\xca\x04\n" +
+	"paced_runs\x18P \x03(\v2\x15.outstep.v1.PacedRunsR\tpacedRuns\"\xe8\x04\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -1374,7 +1383,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\tpredicted\x18\a \x01(\bR\tpredicted\x12\x18\n" +
 	"\aguessed\x18> \x01(\bR\aguessed\x12\x1b\n" +
 	"\tis_replay\x18< \x01(\bR\bisReplay\x12!\n" +
-	"\fchanges_seed\x18d \x01(\bR\vchangesSeed\x12'\n" +
+	"\fchanges_seed\x18d \x01(\bR\vchangesSeed\x12\x1c\n" +
+	"\tis_urgent\x18\xa0\x01 \x01(\bR\bisUrgent\x12'\n" +
 	"\x05input\x18\b \x01(\v2\x11.outstep.v1.InputR\x05input\x12\x1e\n" +
 	"\n" +
 	"generation\x18\t \x01(\x06R\n" +

@@ -84,7 +84,7 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 	task.Task = &calltable.Task{
 		CallID: message.GetCallId(), Run: uid, AgentStep: step, Shard: step.Agent.GetShard(session.link.ShardCount),
 		Generation: generation, Predicted: message.GetPredicted(), Recheck: message.GetRecheck(),
-		Guessed:    message.GetGuessed(),
+		Guessed: message.GetGuessed(), IsUrgent: message.GetIsUrgent(),
 		PublicStep: input.State.Public.Step, PrivateStep: input.Private.Step, URLIndex: message.GetUrlIndex(),
 		ModelAddress: message.GetModelAddress(),
 		ModelDigest:  settings.modelDigest, ModelChanges: settings.GetModelChanges(), Description: settings.Run,

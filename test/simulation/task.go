@@ -61,7 +61,7 @@ func newTask(receiver *session, assigned coordinator.Task, expectedRequest *worl
 	t.handle = &calltable.Task{
 		CallID: uint64(t.Call), Run: t.Run, AgentStep: t.AgentStep, Shard: t.Agent.GetShard(w.shardCount),
 		Generation: t.Generation, Predicted: t.Predicted, Guessed: t.Guessed, Recheck: t.Recheck,
-		PublicStep: t.State.Public.Step, PrivateStep: t.Private.Step,
+		PublicStep: t.State.Public.Step, PrivateStep: t.Private.Step, IsUrgent: t.IsUrgent,
 		QueuedBytes: taskBytes, RequestBytes: taskBytes, Payload: t, Description: t.Description,
 	}
 	t.request = world.Request{Run: t.Description.Name, Step: t.Step, Neighbors: make([]world.Agent, len(t.Neighbors))}

@@ -79,6 +79,8 @@ type call struct {
 	isStartTimeKnown bool
 	// isWaiting is set while the call is in worker.waiting.
 	isWaiting bool
+	// isUrgent is set if the call has overtaken the ordinary ones there.
+	isUrgent bool
 	// Only setCallState and promoteCall change these two, since counters depend on them.
 	state callState
 	kind  callKind
@@ -130,7 +132,7 @@ func (run *Run) startCall(
 		started.endpoint = nil
 	}
 	if worker.BusySlotCount >= worker.SlotCount {
-		worker.waiting, started.isWaiting = routing.AppendToQueue(worker.waiting, started), true
+		worker.addWaitingCall(started)
 	} else {
 		dispatcher.admitCall(now, started)
 	}
@@ -146,7 +148,7 @@ func (run *Run) startCall(
 	run.recordStart(now, started)
 
 	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step, URLIndex: target.URLIndex}
-	start.ModelAddress = target.GetIPAddress()
+	start.ModelAddress, start.IsUrgent = target.GetIPAddress(), started.isUrgent
 	start.KeptInput = run.addCandidate(started)
 	if retry != nil {
 		started.hasWitness, start.SkipError = run.hasWitness(retry, started.getPathKey()), retry.skipError

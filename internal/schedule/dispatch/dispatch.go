@@ -78,8 +78,8 @@ type Start struct {
 	// With IsReplay, the caller sends KeptInput. Otherwise it writes the step's input there, unless that is nil.
 	IsReplay  bool
 	KeptInput *pb.KeptInput
-	// ChangesSeed is that of pb.Task.
-	ChangesSeed bool
+	// These are those of pb.Task.
+	ChangesSeed, IsUrgent bool
 	// PredictedNeighbors must not be modified.
 	PredictedNeighbors []world.Neighbor
 }

@@ -58,6 +58,7 @@ func (dispatcher *Dispatcher) limitSlots(now time.Duration) {
 	if dispatcher.isFullPass {
 		dispatcher.shares = dispatcher.computeShares(now)
 		dispatcher.shares.allowsPrefetch = dispatcher.allowsSharedPrefetch()
+		dispatcher.markUrgentRuns()
 		dispatcher.statistics.DemandedSlotCount = dispatcher.shares.demandedCount
 	}
 	slotCount, shares := dispatcher.statistics.SlotCount, dispatcher.shares

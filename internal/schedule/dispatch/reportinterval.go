@@ -20,6 +20,8 @@ const (
 	minBatchingCallsPerSecond = 10_000
 	minBatchingWorkerCount    = 512
 	minBatchingSlotsPerWorker = 4
+	// The fastest calls end first, so a new run's mean latency is too low until it has this many for each running call.
+	minLatencySamplesPerCall = 4
 )
 
 // ReportPolicy has the thresholds at which workers begin to collect their reports. Tests lower them.
@@ -52,6 +54,7 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 		minReadyCount = cluster.SlotCount / 8
 	}
 	readyCount, cachedCount, callsPerSecond, lowestLatency := 0, 0, 0.0, time.Duration(0)
+	var lowestSettledLatency time.Duration
 	for _, run := range runs {
 		if !run.toleratesWaiting(minRunReadyCount) {
 			return 0
@@ -63,6 +66,9 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 		if latency := time.Duration(run.speculation.meanLatency.Value); latency > 0 {
 			callsPerSecond += float64(run.callCounts.running) / latency.Seconds()
 			lowestLatency = min(cmp.Or(lowestLatency, latency), latency)
+			if run.hasSettledLatency() {
+				lowestSettledLatency = min(cmp.Or(lowestSettledLatency, latency), latency)
+			}
 		}
 	}
 	// If an overload has lowered the rate, a message for each report would lower it further.
@@ -71,7 +77,12 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 	if readyCount < minReadyCount || isLoadLow || cachedCount*minManyRunCount > len(runs) {
 		return 0
 	}
-	return min(lowestLatency/reportIntervalsPerLatency, maxReportInterval)
+	return min(cmp.Or(lowestSettledLatency, lowestLatency)/reportIntervalsPerLatency, maxReportInterval)
+}
+
+func (run *Run) hasSettledLatency() bool {
+	minCount := minLatencySamplesPerCall * max(run.callCounts.running, minLatencySamplesPerCall)
+	return run.speculation.meanLatency.SampleCount >= float64(min(minCount, latencyWindow))
 }
 
 // toleratesWaiting reports whether the run keeps its rate if all its tasks wait at their workers.

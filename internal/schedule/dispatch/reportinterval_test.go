@@ -139,3 +139,47 @@ func TestAmongManyRunsOnlyTheSumOfTheQueuesMustBeLong(t *testing.T) {
 	}
 	require.Positive(t, sweep.GetStatistics().ReportInterval)
 }
+
+func newManyRunFixture(t *testing.T) *sweepFixture {
+	sweep := &sweepFixture{fixture: newFixture(t, slices.Repeat([]int32{4}, minBatchingWorkerCount)...)}
+	sweep.addRuns(minManyRunCount, 3*sweepSlotCount/minManyRunCount, &pb.Model{})
+	sweep.unreported = sweep.takeStarts(0)
+	for range 2 * minLatencySamplesPerCall {
+		sweep.finishRunningCalls(sweepLatency)
+	}
+	return sweep
+}
+
+func TestReportInterval_IgnoresTheFirstCallsOfANewRun(t *testing.T) {
+	sweep := newManyRunFixture(t)
+	added := sweep.addIsolatedAgents(20, &pb.Model{})
+	added.speculation.meanLatency.AddSample(float64(sweepLatency/10), latencyWindow)
+	sweep.takeStarts(sweepLatency)
+	require.InEpsilon(t, sweepLatency/reportIntervalsPerLatency, sweep.GetStatistics().ReportInterval, 0.3)
+
+	added.speculation.meanLatency.SampleCount = latencyWindow
+	require.Equal(t, sweepLatency/10/reportIntervalsPerLatency, sweep.selectReportInterval())
+}
+
+func TestTasksOfASmallRunWithAHigherPriorityOvertakeTheWaitingOnes(t *testing.T) {
+	for agentCount, isUrgent := range map[int32]bool{20: true, sweepSlotCount / 2: false} {
+		sweep := newManyRunFixture(t)
+		added := sweep.addGroupRun("", 10, agentCount, &pb.Model{})
+		otherGroupRun := sweep.addGroupRun("other", 10, 1, &pb.Model{})
+		for range 4 {
+			sweep.finishRunningCalls(sweepLatency)
+		}
+		sweep.markUrgentRuns()
+		require.Equal(t, isUrgent, added.isUrgent)
+		require.False(t, otherGroupRun.isUrgent, "a priority applies only within its group")
+		index := slices.IndexFunc(sweep.unreported, func(start Start) bool {
+			held := sweep.findCall(start.Worker, start.Call)
+			return held.run == added && !held.isWaiting && held.worker.waiting[1].run != added
+		})
+		sweep.saveSteps(sweep.unreported[index])
+		next := sweep.takeOneStart(sweepLatency)
+		require.Equal(t, added.uid, next.Run)
+		require.Equal(t, isUrgent, next.IsUrgent)
+		require.Equal(t, isUrgent, sweep.workers[next.Worker].waiting[0].id == next.Call)
+	}
+}

@@ -42,6 +42,8 @@ type Run struct {
 	queued              queuedRun
 	group               *group
 	priority            int32
+	// isUrgent is set by markUrgentRuns.
+	isUrgent bool
 	// sequenceNumber is the order of AddRun.
 	sequenceNumber int
 	// calls has those whose state isHeld.

@@ -104,6 +104,7 @@ func (encoder *messageEncoder) encodeTasks(
 			ModelAddress: task.ModelAddress,
 			IsReplay:     task.IsReplay,
 			ChangesSeed:  task.ChangesSeed,
+			IsUrgent:     task.IsUrgent,
 			SkipError:    task.SkipError,
 			InputCursor:  task.InputCursor, MinInputCount: task.MinInputCount,
 		}

@@ -1,6 +1,8 @@
 package calltable
 
 import (
+	"slices"
+
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
@@ -88,10 +90,20 @@ func (table *Table) addCall(task *Task) {
 	if table.draining || task.Guessed && table.guessedBytes > guessedBytesFactor*table.limits.UnacknowledgedBytes {
 		table.abortCall(added)
 	} else if table.enqueueTask(task) {
-		table.waiting = append(table.waiting, added)
+		table.addWaitingCall(added)
 		table.grantSlots()
 		table.admitTasks()
 	}
+}
+
+// addWaitingCall keeps the order within a run, in which its tasks also get memory. A task could otherwise
+// hold the last slot while it waits for the memory of one that it has overtaken.
+func (table *Table) addWaitingCall(added *call) {
+	index := len(table.waiting)
+	for added.IsUrgent && index > 0 && !table.waiting[index-1].IsUrgent && table.waiting[index-1].Run != added.Run {
+		index--
+	}
+	table.waiting = slices.Insert(table.waiting, index, added)
 }
 
 func (table *Table) grantSlots() {

@@ -13,7 +13,7 @@ const guaranteedShare = 64
 //
 // The limits cannot deadlock. A task holds request bytes while it loads, encodes, connects or writes, all of which
 // end by themselves, or while it waits for a slot. That wait ends when a call with a slot does. Such a call is not
-// queued behind the waiting task, because slots and memory are both granted in arrival order, and another lane cannot
+// queued behind the waiting task, because a run's calls get both in arrival order, and another lane cannot
 // block it, because of guaranteedShare. For the same reason, a model that reads no request delays only its own run,
 // and a request larger than the limit is still sent. In exchange, each lane can exceed the limits by its share and
 // one task.

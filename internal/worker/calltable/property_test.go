@@ -84,7 +84,7 @@ func (driver *randomDriver) newTask(id uint64) *Task {
 	return &Task{
 		CallID: id, Run: world.RunUID(id % 2), Generation: driver.generation, Shard: driver.random.IntN(testShardCount),
 		QueuedBytes: driver.random.IntN(8), RequestBytes: driver.random.IntN(12),
-		HasBatchedReport: driver.batchesReports,
+		HasBatchedReport: driver.batchesReports, IsUrgent: id%3 == 0,
 	}
 }
 

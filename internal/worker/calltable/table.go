@@ -55,6 +55,8 @@ type Task struct {
 	ModelAddress                string
 	// HasBatchedReport is set if the driver waits between its messages, which it does only under a backlog.
 	HasBatchedReport bool
+	// IsUrgent is that of pb.Task.
+	IsUrgent bool
 
 	// PublicStep and PrivateStep are the Value.Step of the agent's own values in the input.
 	PublicStep, PrivateStep world.Step
@@ -139,7 +141,7 @@ type Table struct {
 	// sessionNumber counts announcements.
 	sessionNumber uint64
 
-	// waiting holds the calls without a slot, oldest first, and may hold ended ones.
+	// waiting holds the calls without a slot in the order of addWaitingCall, and may hold ended ones.
 	waiting       queue[*call]
 	freeSlotCount int
 

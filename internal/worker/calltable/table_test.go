@@ -171,3 +171,20 @@ func TestRecord_WaitsOnlyForTheBatchedReportOfAShortCall(t *testing.T) {
 		require.Equal(t, testCase.isHeld, table.TakeRecords(0, 1)[0].WasHeld, name)
 	}
 }
+
+func TestUrgentTaskOvertakesTheOrdinaryTasksOfOtherRuns(t *testing.T) {
+	limits := testLimits
+	limits.SlotCount = 1
+	table := New(limits)
+	tasks := slices.Concat(addTasks(table, 1, Task{CallID: 0}), addTasks(table, 1, Task{CallID: 1, Run: 1}),
+		addTasks(table, 2, Task{CallID: 2}), addTasks(table, 1, Task{CallID: 4, Run: 2, IsUrgent: true}),
+		addTasks(table, 1, Task{CallID: 5, IsUrgent: true}))
+	for _, task := range tasks {
+		table.FinishLoad(task, 0)
+	}
+	for _, expectedID := range []uint64{0, 4, 1, 2, 3, 5} {
+		require.Equal(t, []uint64{expectedID}, takeCallIDs(table, ActionCall))
+		require.True(t, table.BeginCall(tasks[expectedID], 0))
+		table.FinishCall(tasks[expectedID], &pb.CallReport{Outcome: pb.Outcome_OUTCOME_SUCCEEDED}, []byte{1})
+	}
+}
