@@ -30,6 +30,10 @@ since they are in different files. The simulation, which prefers to delete the l
 many buckets have one key, and a fault that drops the ends of tables would hit both. Each run now has the sum of its digests. A repair takes the
 digests that the store lacks from any peer, and then their buckets.
 
+**A lost total.** `Apply` used to continue an absent total from zero, and only a peer with equal records could correct it. In one of 300 later seeds such a store was copied
+to both other replicas before a scrub reached it, and the shard stayed corrupt for good with all its data. `Apply` now halts if a run has digests but no total, and the repair
+computes an absent total from the digests, after it has taken any that a reachable peer has.
+
 ## Which reads verify
 
 A record with a checksum is correct unless a rewind has deleted its key, and a missing one leaves a gap. So the usual read verifies nothing more.

@@ -59,6 +59,16 @@ func (update *update) subtractFromTotal(run *run, ranges []pebble.KeyRange) erro
 	})
 }
 
+// checkHasNoDigests keeps Apply from continuing a lost total at zero. Nothing could later tell that from lost digests.
+func (store *Store) checkHasNoDigests(uid world.RunUID) error {
+	if !store.hasDigestsBelow(finalCursor) {
+		return nil
+	}
+	return iterateRange(store.database, makeRunRange(prefixRecordDigest, uid), func(*pebble.Iterator) error {
+		return newContentError(makeTotalKey(uid), "the run with UID %s has lost its total", uid)
+	})
+}
+
 // visitTotals is visitBuckets for prefixTotal.
 func (reader *bucketReader) visitTotals(keys pebble.KeyRange, visit func(*bucketState) error) error {
 	runs, digests := reader.content, reader.digests
@@ -142,7 +152,7 @@ func (store *Store) sumFinishedPeriods(
 }
 
 // repairTotal restores the digests that the store lacks, and records that their buckets are corrupt. If it lacks none,
-// the total itself may be wrong, which a peer with the same records can confirm.
+// the total itself may be wrong. A peer with the same records must confirm that, unless the total is absent.
 func (repair *bucketRepair) repairTotal() error {
 	uid, restored := decodeTrailingUID(repair.keys.Start), map[string]bool{}
 	restoreDigest := func(key, value []byte) error {
@@ -153,6 +163,7 @@ func (repair *bucketRepair) repairTotal() error {
 		restored[string(key)] = true
 		return repair.batch.Set(key, value, nil)
 	}
+	isTotalWrong := repair.state.stored == digest{}
 	for _, read := range repair.sources[1:] {
 		single := *repair.salvager
 		single.sources = []statemachine.PageReader{read}
@@ -162,10 +173,13 @@ func (repair *bucketRepair) repairTotal() error {
 			}
 		}
 		if len(restored) == 0 && repair.hasEqualTotal(read, uid) {
-			if err := writeDigest(repair.batch, makeTotalKey(uid), repair.state.computed); err != nil {
-				return err
-			}
+			isTotalWrong = true
 			break
+		}
+	}
+	if isTotalWrong && len(restored) == 0 {
+		if err := writeDigest(repair.batch, makeTotalKey(uid), repair.state.computed); err != nil {
+			return err
 		}
 	}
 	defer repair.store.resetDigestCaches()

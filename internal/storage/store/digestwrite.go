@@ -119,6 +119,9 @@ func (store *Store) queueDigests(run *run) error {
 			if err == nil {
 				value, err = readStoredDigest(store.database, bucket.appendDigestKey(nil))
 			}
+			if err == nil && bucket.kind == totalBucket && value == (digest{}) {
+				err = store.checkHasNoDigests(run.uid)
+			}
 			if err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 )
 
@@ -113,4 +114,21 @@ func TestGetRun_DeniesNoRunWhoseNameIsLostTogetherWithItsDigest(t *testing.T) {
 	_, err := store.GetRun("town")
 	require.NotErrorIs(t, err, ErrRunNotFound)
 	require.ErrorIs(t, err, datadir.ErrCorrupt)
+}
+
+func TestApply_ContinuesNoLostTotalAndTheRepairNeedsNoPeerWithEqualRecords(t *testing.T) {
+	store, peer := reopenWithout(t, openWithEveryPrefix(t), makeTotalKey(testUID)), openWithEveryPrefix(t)
+	expected, next := readAllKeys(t, peer), makeFencedSave(testUID, 1, makeSteps(2, 5, 6, 1)...)
+	require.ErrorIs(t, tryCommands(store, next), statemachine.ErrHalted)
+	applyCommands(t, peer, next)
+	require.NoError(t, store.Repair(t.Context(), listPeers(peer)))
+	require.Equal(t, expected, readAllKeys(t, store))
+}
+
+func TestRepair_RestoresAMessageThatIsLostWithItsDigestAndTheTotal(t *testing.T) {
+	store := openWithEveryPrefix(t)
+	loseBucket(t, store, makeMailboxStart(prefixMessage, testUID, 0, 2))
+	store = reopenWithout(t, store, makeTotalKey(testUID))
+	require.ErrorIs(t, verifyContent(store), datadir.ErrCorrupt)
+	requireRepair(t, store, openWithEveryPrefix(t))
 }
