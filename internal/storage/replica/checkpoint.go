@@ -43,10 +43,12 @@ func (g *Group[M]) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) e
 	g.fetchBackoff.Reset()
 	g.logger.Info("fetched a checkpoint", "index", checkpoint.AppliedIndex, "duration", time.Since(startTime))
 	checkpointCount.Inc()
+	fetched := g.machines.fetched.Load()
 	g.events.push(func(core *consensus.Core) {
 		g.updateDamaged(core)
 		core.HandleFetched(checkpoint)
 	})
+	_ = fetched.verifyContent(ctx) // After a failure, verifyCopy repeats it.
 	return nil
 }
 

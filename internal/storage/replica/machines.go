@@ -19,6 +19,9 @@ type machine[M statemachine.StateMachine] struct {
 	isRepaired atomic.Bool
 	// unverified is nil unless the state machine is a copy that has yet to be compared with its digests.
 	unverified atomic.Pointer[unverifiedCopy]
+	// verifyMutex guards hasMatchedDigests, and is held during that comparison.
+	verifyMutex       sync.Mutex
+	hasMatchedDigests bool
 }
 
 func (m *machine[M]) isHalted() bool { return errors.Is(m.state.GetDamage(), statemachine.ErrHalted) }

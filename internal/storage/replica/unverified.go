@@ -97,6 +97,17 @@ func (g *Group[M]) describePendingCheck() string {
 	return ""
 }
 
+// verifyContent shares one successful pass between the fetch, which begins it before the installation, and verifyCopy.
+func (m *machine[M]) verifyContent(ctx context.Context) (err error) {
+	m.verifyMutex.Lock()
+	defer m.verifyMutex.Unlock()
+	if !m.hasMatchedDigests {
+		err = m.state.VerifyAllContent(ctx)
+		m.hasMatchedDigests = err == nil
+	}
+	return err
+}
+
 // verifyCopy returns once the state machine is verified or replaced, or the replica has damage.
 func (g *Group[M]) verifyCopy(ctx context.Context) error {
 	current, startTime := g.machines.current.Load(), time.Now()
@@ -105,7 +116,7 @@ func (g *Group[M]) verifyCopy(ctx context.Context) error {
 		return nil
 	}
 	g.host.reporter.isStale.Notify()
-	err := current.state.VerifyAllContent(ctx)
+	err := current.verifyContent(ctx)
 	if g.recordDamage(err); err != nil || g.GetDamage() != nil {
 		return nil //nolint:nilerr // runRepairs repairs it, and then calls this again.
 	}
