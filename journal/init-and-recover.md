@@ -59,6 +59,9 @@ A permission that is stored with the shard would be replayed: a server that stop
 mount. Binding it to Raft ids fails in the same way if the shard elects a leader after all. So the map names the process of the source
 replica, which holds the permission in memory until it has a leader. Once its entry is saved, the retired ids carry the recovery through crashes.
 
+Any leader's message used to end the permission. After a partition, TCP retransmits those of a process that is gone, which canceled 3 of about 25 recoveries in one test.
+A leader whose term the log already had at the recovery now ends it only after 5 s. The command had found that no member leads, and a node never leads a term twice.
+
 The first version of the command chose survivors from the map, and so [accepted an empty one](bugs/recovery-accepted-an-empty-holder.md).
 Replicas without a leader now report the end of their logs. A decommission that no survivor knows of
 [cannot be detected](bugs/recovery-undoes-a-decommission.md), so the command prints the members.

@@ -45,6 +45,7 @@ func (q *quorumRecovery) observePlacement(next Placement) {
 		return
 	}
 	q.isRecoverySource = next.IsRecoverySource && q.self.log.lastIndex > 0
+	q.staleLeaderTerm, q.staleLeaderEndTick = q.self.log.getPosition().term, q.self.tick+staleLeaderTicks
 	if q.waitReason != "" && q.isBlockedByLostState() {
 		q.isLossAccepted, q.replacementCountAtRecovery = true, q.fetcher.replacementCount
 	}

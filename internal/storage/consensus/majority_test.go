@@ -125,6 +125,38 @@ func TestARecoveryCoversOneLossAndOnlyWhileItsSourceIsPresent(t *testing.T) {
 	group.requireWaiting("leaves no majority")
 }
 
+func TestARecoveryOutlastsADelayedMessageOfALostLeader(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	var delayed []*pb.ReplicaMessage
+	group.isDropped = func(message *pb.ReplicaMessage) bool {
+		if message.From == 1 && message.To == 3 {
+			delayed = append(delayed, message)
+		}
+		return message.From == 3 || message.To == 3
+	}
+	group.runTicks(ticksPerSecond / 2)
+	group.cutLinks([2]uint64{1, 3}, [2]uint64{2, 3})
+	group.startEmpty(1, 2)
+	group.acceptLoss(3)
+	for _, message := range delayed {
+		group.replicas[3].HandleMessage(message)
+	}
+	group.runTicks(1)
+	group.cutLinks()
+	group.requireSettled()
+}
+
+func TestARecoveryEndsIfTheLostLeaderContinuesItsTerm(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.cutLinks([2]uint64{1, 3}, [2]uint64{2, 3})
+	group.acceptLoss(3)
+	group.cutLinks()
+	group.runTicks(staleLeaderTicks)
+	require.True(t, group.commitEntry())
+	group.startEmpty(1, 2)
+	group.requireWaiting("leaves no majority")
+}
+
 func TestARecoveryThatHasSavedItsEntrySurvivesACrashOfAllReplicas(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	group.startEmpty(1, 2)

@@ -15,6 +15,9 @@ import (
 // logIntervalTicks separates the log messages of a replica that cannot join a group.
 const logIntervalTicks = 5 * ticksPerSecond
 
+// staleLeaderTicks bounds how long a recovery outlasts the return of a leader that was reported as lost.
+const staleLeaderTicks = 5 * ticksPerSecond
+
 // quorumRecovery starts a new Raft group, an epoch, from the greatest surviving log. That is the only way forward once
 // a majority of the voters' Raft ids is retired, as after a copy of all directories. Bootstrap is the case in which all
 // logs are empty. The participants are all desired nodes, members and possible holders, except abandoned ones:
@@ -58,6 +61,10 @@ type quorumRecovery struct {
 	waitReason string
 	// isRecoverySource holds from a recovery that has chosen this log until the replica has a leader.
 	isRecoverySource bool
+	// When it chose this log, no member led the term of its last entry, and none can again. Before staleLeaderEndTick,
+	// a leader of up to staleLeaderTerm is therefore taken for a delayed message.
+	staleLeaderTerm    uint64
+	staleLeaderEndTick int
 	// isLossAccepted holds from a recovery until the replica has a leader or a state machine; see loststate.go.
 	isLossAccepted bool
 	// replacementCountAtRecovery is the fetcher's replacementCount when isLossAccepted was set.
@@ -94,7 +101,8 @@ func (q *quorumRecovery) describeState(status *pb.ReplicaStatus) {
 func (q *quorumRecovery) chooseStep() (step recoveryStep, epochID uint64) {
 	if q.self.leader != raft.None {
 		q.reset()
-		q.isRecoverySource = false
+		isStale := q.self.term <= q.staleLeaderTerm && q.self.tick < q.staleLeaderEndTick
+		q.isRecoverySource = q.isRecoverySource && isStale
 	} else {
 		q.sessions.requireNodes(slices.Concat(q.memberView.listRequiredNodes(), q.self.placement.PossibleHolders))
 	}
