@@ -96,7 +96,7 @@ So the matrix now begins after all other steps, with 14 cases at a time instead 
 - The fault matrix in memory. The three cases that missed their bounds had run beside builds on the same disk: their logs show loads of up to 1.2 s and about 100 calls a second, where 280 are usual.
   But the time between a write and its sync is part of what the matrix tests.
 
-**Open.** Bash 5.2 fails if a trap runs while it parses a command substitution. A loop of those lost 6 of 400 signals, and the Slurm script lost its `USR1` in one test run under load.
+Bash 5.2 fails if a trap runs while it parses a command substitution. A loop of those lost 6 of 400 signals, and the Slurm script lost its `USR1` in one test run under load. Its trap is now in a parent process that only waits.
 
 ## A whole run of this schedule
 

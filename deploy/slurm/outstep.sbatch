@@ -7,6 +7,26 @@
 set -euo pipefail
 umask 077
 
+# Bash 5.2 fails if a trap runs while it parses a command substitution. So the job is a child without a trap for USR1,
+# and its parent only waits, and reports that signal in a file.
+if [[ -z ${OUTSTEP_STOP_FILE:-} ]]; then
+	stop_file=$(mktemp)
+	trap '' USR1
+	OUTSTEP_STOP_FILE=$stop_file "$BASH" "$0" "$@" &
+	trap 'echo >"$stop_file"' USR1
+	trap 'kill $! 2>/dev/null || true' TERM INT HUP
+	while kill -0 $! 2>/dev/null; do # A signal would interrupt wait.
+		sleep 0.2 || true
+	done
+	trap '' USR1 TERM INT HUP
+	exit_status=0
+	wait $! || exit_status=$?
+	rm "$stop_file"
+	exit "$exit_status"
+fi
+stop_file=$OUTSTEP_STOP_FILE is_stop_requested=false
+unset OUTSTEP_STOP_FILE
+
 usage="usage: sbatch outstep.sbatch SCENARIO RUN_ID"
 scenario=${1:?$usage} run_id=${2:?$usage}
 : "${SERVER_COUNT:=4}" "${SLOTS:=64}" "${BASE_PORT:=7400}" "${LOCAL_DIRECTORY:=}" "${BACKUP_SECONDS:=3600}"
@@ -17,8 +37,6 @@ if ((SERVER_COUNT < 3 || SERVER_COUNT > ${#hosts[@]})); then
 	echo "SERVER_COUNT must be from 3 to the job's ${#hosts[@]} nodes, got $SERVER_COUNT" >&2
 	exit 2
 fi
-is_stop_requested=false
-trap is_stop_requested=true USR1
 
 # read_field prints the value of a field in outstep's JSON output, or nothing if the field is absent.
 read_field() { sed -nE "s/^ *\"$1\": \"?([^\",]+).*/\1/p"; }
@@ -364,7 +382,7 @@ is_near_time_limit() {
 	((remaining <= margin_seconds))
 }
 
-is_stopping() { $is_stop_requested || is_near_time_limit; }
+is_stopping() { $is_stop_requested || [[ -s $stop_file ]] || is_near_time_limit; }
 
 # end_after_outage frees the nodes once no worker has stayed up, or no server has answered, for OUTAGE_SECONDS.
 end_after_outage() {
