@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -47,6 +48,8 @@ type stepReplay struct {
 	// inconclusiveCount replays have shown neither an outage nor a working model, since the latest call that did.
 	inconclusiveCount int
 	changesSeed       bool
+	// recentLatency is a quickly decaying maximum over the successes, apart from replays.
+	recentLatency time.Duration
 }
 
 func getKeptStep(input *pb.KeptInput) world.AgentStep {
@@ -69,6 +72,7 @@ func (run *Run) addCandidate(started *call) *pb.KeptInput {
 // keepInput takes a step that has succeeded.
 func (run *Run) keepInput(step world.AgentStep, latency time.Duration) {
 	replay := &run.replay
+	replay.recentLatency = max(1, latency, replay.recentLatency-replay.recentLatency/16)
 	index := slices.IndexFunc(replay.candidates, func(input *pb.KeptInput) bool { return getKeptStep(input) == step })
 	if index >= 0 && replay.needsInput(step.Agent) {
 		run.addInput(replay.candidates[index], latency)
@@ -99,7 +103,7 @@ func (run *Run) addInput(input *pb.KeptInput, latency time.Duration) {
 	}
 }
 
-// getExpectedLatency returns the lowest of the input's latency and the known means, since a first call may be slow.
+// getExpectedLatency returns the lowest of the known latencies, since the first calls may be slow.
 func (run *Run) getExpectedLatency(input *pb.KeptInput) time.Duration {
 	latency := time.Duration(input.GetLatencyMicroseconds()) * time.Microsecond
 	for _, route := range run.routes.List() {
@@ -107,7 +111,7 @@ func (run *Run) getExpectedLatency(input *pb.KeptInput) time.Duration {
 			latency = mean
 		}
 	}
-	return latency
+	return min(latency, cmp.Or(run.replay.recentLatency, latency))
 }
 
 func (run *Run) exportKeptInput() *pb.KeptInput {

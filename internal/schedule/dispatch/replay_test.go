@@ -214,3 +214,18 @@ func TestAReplayMayFailAfterAnUnloadHasRemovedTheFailingAgent(t *testing.T) {
 	require.Less(t, len(run.agents), 20)
 	require.Positive(t, run.replay.failureDelay)
 }
+
+func TestAStepIsSkippedAlthoughOnlyTheFirstCallsWereSlow(t *testing.T) {
+	service, failing := newServiceWithoutRuns(t, 1, 32), world.AgentStep{Step: 6}
+	service.addColdRun(20, 1, buildSkippingModel(1, "a")).SetLastStep(8)
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if start.AgentStep == failing {
+			return outagesByName["502"](start)
+		} else if start.Step == 1 && !start.IsReplay {
+			return 3 * time.Second, &pb.CallReport{}
+		}
+		return time.Millisecond, &pb.CallReport{}
+	}
+	service.serveCalls(5 * time.Minute)
+	require.Equal(t, []world.AgentStep{failing}, service.skipped)
+}
