@@ -53,6 +53,8 @@ shares counters and queues with the others, and the next core paused the run. Th
 The tasks of an aborted run are withdrawn from the decision as unbilled cancellations. The third panic within an hour pauses the run. Only the server contains
 panics, so that no test hides one.
 
+As a single check, random panics were planted in nine functions of the simulation, over 500 in all. They found one bug, in the abort of a run that was not loaded.
+
 With a panic planted in a real server, the other run completed with exactly one call a step and passed `verify`. But a `resume` of the paused run
 panicked before its reply, so the command repeated it for 30 s, and each attempt restarted the core. A run is now loaded again at most once a minute.
 

@@ -43,6 +43,17 @@ func TestAPanicReloadsItsRunAndOnlyFrequentOnesPauseIt(t *testing.T) {
 	require.Equal(t, phaseLoaded, f.core.runs[runUID].load.phase)
 }
 
+func TestAPanicDuringALoadBeginsAnother(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	f.openSession(1)
+	f.extendRun(lastStep + 1)
+	f.core.abortRun(f.core.runs[runUID], &world.RunPanic{Run: runUID, Cause: "planted"})
+	f.handleEvents()
+	f.echoBarrier(1)
+	require.Len(t, f.listRechecks(), 2)
+}
+
 func TestTasksOfARunThatPanicsAreNeitherSentNorCounted(t *testing.T) {
 	f, taskCount := newFixture(t), 0
 	f.containsPanics, f.getNeighborBuffer = true, func() []world.Neighbor {

@@ -80,7 +80,9 @@ func (core *Core) unloadAbortedRuns() {
 func (core *Core) unloadRun(run *activeRun, cause error) {
 	defer run.uid.TagPanic()
 	previous := run.load
-	run.highestSentStep = max(run.highestSentStep, run.schedule.FindHighestStartedStep())
+	if previous.board != nil { // A report can panic during a load.
+		run.highestSentStep = max(run.highestSentStep, run.schedule.FindHighestStartedStep())
+	}
 	core.revokeRegions(run, "the run is loaded again")
 	core.endLoad(previous)
 	waiting := &load{
