@@ -26,6 +26,9 @@ The first version took any newer response as proof that a call had been overtake
 restarts, and 219 of 500 were saved. Only responses that took an eighth of the timeout count now. It also restarted calls from a quarter of the
 timeout on, which on a slow server without a queue was 3% of all calls, so it now waits for half.
 
+On an overloaded machine, the same server once had 52 of 492 calls saved. The presumed cause is a fast step that was delayed beyond that eighth: in virtual time, three such
+responses made 241 calls time out. Only the latest six slow responses count now. Their mean restarted 280 calls of a server without a queue, where 16 are allowed.
+
 A probe for a cache has no queue, so if all its calls are four times as slow as before, they now set the window's base. That gave 87% to 98% of the rate
 with a queue, and 97% or more with shared capacity.
 

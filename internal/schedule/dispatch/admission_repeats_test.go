@@ -101,3 +101,21 @@ func TestATimeoutStillCutsTheTailOfAServerWithoutAQueue(t *testing.T) {
 	}
 	require.Less(t, len(service.extensionTimes), service.counts[pb.Outcome_OUTCOME_SUCCEEDED]/1000, "extended calls")
 }
+
+func TestAFewDelayedResponsesThatBypassAQueueCauseNoTimeoutInIt(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 128)
+	service.addColdRun(1000, 1000, buildModelAt("a"))
+	service.serveCalls(20 * time.Second)
+	respondSlowly, bypassCount := service.respondInOrder(func() time.Duration { return time.Second }), 0
+	bypassTime := service.now + defaultTimeout/4
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if service.now > bypassTime && bypassCount < 3 {
+			bypassCount++
+			return defaultTimeout / 6, &pb.CallReport{}
+		}
+		return respondSlowly(start)
+	}
+	service.serveCalls(10 * time.Minute)
+	require.Equal(t, 3, bypassCount)
+	require.Zero(t, service.counts[pb.Outcome_OUTCOME_FAILED], "timeouts")
+}

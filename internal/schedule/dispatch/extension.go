@@ -22,19 +22,21 @@ const (
 // extendQueuedCalls follows a success at endpoint that took latency.
 func (run *Run) extendQueuedCalls(now, latency time.Duration, endpoint *routing.Endpoint) {
 	if reorderingsPerTimeout*latency > run.timeout { // A faster response may not have passed through the queue.
-		endpoint.QueueHeadTime = max(endpoint.QueueHeadTime, now-latency)
+		copy(endpoint.SlowStartTimes[1:], endpoint.SlowStartTimes[:])
+		endpoint.SlowStartTimes[0] = now - latency
 	}
 	if 2*latency < run.timeout || now < endpoint.NextExtensionTime {
 		return
 	}
 	endpoint.NextExtensionTime = now + run.timeout/extensionsPerTimeout
-	pending := &run.dispatcher.pending
+	// Only the latest count, or one delayed response that has bypassed the queue would fail all calls in it.
+	pending, queueHeadTime := &run.dispatcher.pending, slices.Max(endpoint.SlowStartTimes[:])
 	for _, worker := range run.dispatcher.workers {
 		for _, queued := range worker.calls {
 			// A draining worker must be able to exit within the timeout.
 			if queued.endpoint == endpoint && queued.state == callRunning && worker.state == sessionActive &&
 				2*(now-queued.startTime) >= queued.run.timeout &&
-				endpoint.QueueHeadTime <= queued.startTime+queued.run.timeout/reorderingsPerTimeout {
+				queueHeadTime <= queued.startTime+queued.run.timeout/reorderingsPerTimeout {
 				pending.Extensions = append(pending.Extensions, queued.getAssignment())
 			}
 		}

@@ -44,9 +44,10 @@ type Endpoint struct {
 	DisconnectedCount int
 	// ProgressTime is that of the latest success of a call that started within the window.
 	ProgressTime time.Duration
-	// QueueHeadTime is the start of the newest call that has succeeded slowly. No timeout of a later call is
-	// restarted before NextExtensionTime.
-	QueueHeadTime, NextExtensionTime time.Duration
+	// SlowStartTimes has those of the latest calls that have succeeded slowly. No timeout is restarted
+	// before NextExtensionTime.
+	SlowStartTimes    [6]time.Duration
+	NextExtensionTime time.Duration
 
 	// tableCount is the number of the cluster's tables that have the endpoint.
 	tableCount   int
