@@ -54,7 +54,7 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 		minReadyCount = cluster.SlotCount / 8
 	}
 	readyCount, cachedCount, callsPerSecond, lowestLatency := 0, 0, 0.0, time.Duration(0)
-	var lowestSettledLatency time.Duration
+	var lowestSettledLatency, latencySum, latencyCount time.Duration
 	for _, run := range runs {
 		if !run.toleratesWaiting(minRunReadyCount) {
 			return 0
@@ -66,6 +66,7 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 		if latency := time.Duration(run.speculation.meanLatency.Value); latency > 0 {
 			callsPerSecond += float64(run.callCounts.running) / latency.Seconds()
 			lowestLatency = min(cmp.Or(lowestLatency, latency), latency)
+			latencySum, latencyCount = latencySum+latency, latencyCount+1
 			if run.hasSettledLatency() {
 				lowestSettledLatency = min(cmp.Or(lowestSettledLatency, latency), latency)
 			}
@@ -76,6 +77,9 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 	// Among many runs, a few find a prefix cache by chance.
 	if readyCount < minReadyCount || isLoadLow || cachedCount*minManyRunCount > len(runs) {
 		return 0
+	}
+	if latencyCount >= minManyRunCount { // After a failover, the lowest of many early estimates is near 0.
+		lowestLatency = latencySum / latencyCount
 	}
 	return min(cmp.Or(lowestSettledLatency, lowestLatency)/reportIntervalsPerLatency, maxReportInterval)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 	"outstep/internal/world"
 )
 
@@ -159,6 +160,15 @@ func TestReportInterval_IgnoresTheFirstCallsOfANewRun(t *testing.T) {
 
 	added.speculation.meanLatency.SampleCount = latencyWindow
 	require.Equal(t, sweepLatency/10/reportIntervalsPerLatency, sweep.selectReportInterval())
+}
+
+func TestReportInterval_UsesTheMeanOfManyRunsUntilALatencyHasSettled(t *testing.T) {
+	sweep := newManyRunFixture(t)
+	for _, run := range sweep.runs {
+		run.speculation.meanLatency = numeric.RunningMean{Value: float64(sweepLatency), SampleCount: 1}
+	}
+	sweep.runs[0].speculation.meanLatency.Value /= 100
+	require.InEpsilon(t, sweepLatency/reportIntervalsPerLatency, sweep.selectReportInterval(), 0.1)
 }
 
 func TestTasksOfASmallRunWithAHigherPriorityOvertakeTheWaitingOnes(t *testing.T) {
