@@ -100,6 +100,12 @@ func (fetcher *fetcher) evictRun(uid world.RunUID) {
 	fetcher.cache.evictRun(uid)
 }
 
+func (fetcher *fetcher) evictAll() {
+	fetcher.mutex.Lock()
+	defer fetcher.mutex.Unlock()
+	fetcher.cache = newPublicCache(fetcher.cache.minBytes)
+}
+
 // resolveReferences stores each value in its destination.
 func (fetcher *fetcher) resolveReferences(ctx context.Context, references []valueReference) error {
 	if len(references) == 0 {

@@ -125,9 +125,8 @@ func (worker *worker) serveSession(link *routing.Link) error {
 		table.EndSession()
 		worker.session = nil
 	})
-	for uid := range session.runs {
-		session.removeRun(uid) // Running calls retain the session.
-	}
+	clear(session.runs) // Running calls retain the session.
+	worker.goroutines.Go(session.fetcher.evictAll)
 
 	if errors.Is(err, io.EOF) && worker.draining.Load() {
 		worker.stop()
