@@ -36,7 +36,8 @@ type heapTuner struct {
 	ballast []byte
 	// memoryBytes is 0 if unknown.
 	memoryBytes uint64
-	// hugePageBytes of the heap above the ballast have huge pages.
+	// hugePageBytes of the heap above the ballast have huge pages. hugePageMutex is held while that changes.
+	hugePageMutex sync.Mutex
 	hugePageBytes uint64
 }
 
@@ -45,7 +46,6 @@ func (tuner *heapTuner) awaitCollection() {
 }
 
 func (tuner *heapTuner) tuneHeap() {
-	defer tuner.awaitCollection()
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/gogc:percent"},
 	}
@@ -61,7 +61,12 @@ func (tuner *heapTuner) tuneHeap() {
 	if percent != samples[2].Value.Uint64() && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(int(percent))
 	}
-	if scannedBytes >= minHugePageScannedBytes && mappedBytes > heapBallastBytes+tuner.hugePageBytes {
+	tuner.awaitCollection()
+	if scannedBytes < minHugePageScannedBytes || !tuner.hugePageMutex.TryLock() {
+		return
+	}
+	defer tuner.hugePageMutex.Unlock()
+	if mappedBytes > heapBallastBytes+tuner.hugePageBytes {
 		// The ballast is the first large object, and the runtime extends the heap upward.
 		requestHugePages(tuner.ballast, heapBallastBytes+tuner.hugePageBytes, mappedBytes)
 		tuner.hugePageBytes = mappedBytes - heapBallastBytes

@@ -5,12 +5,18 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const hugePageBytes = 2 << 20
+const (
+	hugePageBytes = 2 << 20
+	// The kernel takes about a second to collapse a gigabyte, and page faults wait meanwhile. The heap grows most after
+	// a failover, so each collapse is followed by a pause of pauseFactor times its duration.
+	pauseFactor = 10
+)
 
 // limitFileNames is indexed by the controllers of a hierarchy. That of version 2 lists none.
 var limitFileNames = map[string]string{"": "memory.max", "memory": "memory.limit_in_bytes"}
@@ -54,6 +60,8 @@ func requestHugePages(base []byte, firstOffset, endOffset uint64) {
 	first, end := (address+uintptr(firstOffset))&^(hugePageBytes-1), (address+uintptr(endOffset))&^(hugePageBytes-1)
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, first, end-first, unix.MADV_HUGEPAGE)
 	for ; first < end; first += hugePageBytes { // One call would stop at its first failure.
+		startTime := time.Now()
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, first, hugePageBytes, unix.MADV_COLLAPSE)
+		time.Sleep(pauseFactor * time.Since(startTime))
 	}
 }
