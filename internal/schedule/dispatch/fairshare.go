@@ -33,9 +33,9 @@ func (dispatcher *Dispatcher) getFairShare(runningCount int) int {
 // slotShares is what a full pass finds out about all running runs.
 type slotShares struct {
 	// neededCount is the number of slots that the answered runs can use.
-	runCount, neededCount, fairShare int
-	allowsPrefetch                   bool
-	demandedCount                    int
+	runCount, neededCount, fairShare      int
+	allowsPrefetch, prefetchesShortQueues bool
+	demandedCount                         int
 }
 
 func (dispatcher *Dispatcher) computeShares(now time.Duration) (shares slotShares) {
@@ -56,7 +56,9 @@ func (dispatcher *Dispatcher) computeShares(now time.Duration) (shares slotShare
 // its slot until model.timeout. So a run with only such endpoints leaves the other runs all slots that they can use.
 func (dispatcher *Dispatcher) limitSlots(now time.Duration) {
 	if dispatcher.isFullPass {
+		wasActive := dispatcher.shares.prefetchesShortQueues
 		dispatcher.shares = dispatcher.computeShares(now)
+		dispatcher.shares.prefetchesShortQueues = dispatcher.needsShortQueuePrefetch(wasActive)
 		dispatcher.shares.allowsPrefetch = dispatcher.allowsSharedPrefetch()
 		dispatcher.markUrgentRuns()
 		dispatcher.statistics.DemandedSlotCount = dispatcher.shares.demandedCount

@@ -50,6 +50,29 @@ func (dispatcher *Dispatcher) allowsSharedPrefetch() bool {
 		!slices.ContainsFunc(dispatcher.activeRuns, needsFreeSlots)
 }
 
+// needsShortQueuePrefetch is part of a full pass. If the round trips would idle many slots, several runs prefetch
+// while only the sum of their queues is long. The workers must be large, so that no task waits for one slow call.
+func (dispatcher *Dispatcher) needsShortQueuePrefetch(wasActive bool) bool {
+	cluster := &dispatcher.statistics
+	meanRoundTripTime := dispatcher.roundTripTimeSum / time.Duration(max(1, cluster.SlotCount))
+	if meanRoundTripTime < minDistantRoundTripTime || dispatcher.shares.runCount < 2 ||
+		cluster.SlotCount < routing.SlotsPerPrefetchedTask*cluster.WorkerCount {
+		return false
+	}
+	readyCount := 0
+	for _, run := range dispatcher.activeRuns {
+		switch {
+		case !run.isRunning():
+		case !run.allowsUntimedStarts() || run.ready.ReliesOnCache():
+			return false
+		case run.isDistant(meanRoundTripTime, minDeepIdleShare):
+			readyCount += run.ready.Len()
+		}
+	}
+	// The waiting tasks have left the queues.
+	return readyCount >= cluster.SlotCount || wasActive && readyCount >= cluster.SlotCount/8
+}
+
 // allowsPrefetch is false if another run depends on when calls start.
 func (dispatcher *Dispatcher) allowsPrefetch() bool {
 	return dispatcher.statistics.ReportInterval > 0 || dispatcher.unpausedCount == 1 || dispatcher.shares.allowsPrefetch
@@ -58,7 +81,7 @@ func (dispatcher *Dispatcher) allowsPrefetch() bool {
 // canPrefetch is false if a limit depends on when calls start. Budgets
 // do not, because they count a task from its assignment.
 func (run *Run) canPrefetch() bool {
-	if run.dispatcher.statistics.ReportInterval > 0 {
+	if run.dispatcher.statistics.ReportInterval > 0 || run.dispatcher.shares.prefetchesShortQueues {
 		return run.allowsUntimedStarts()
 	}
 	cluster := &run.dispatcher.statistics

@@ -13,9 +13,11 @@ import (
 const slotsPerUrgentCall = 8
 
 // markUrgentRuns is part of a full pass. A run can be urgent if another running run of its group has a lower priority.
+// So can one that is too small for its share, if it prefetches only for the sake of the others.
 func (dispatcher *Dispatcher) markUrgentRuns() {
-	runs := dispatcher.activeRuns
-	if !slices.ContainsFunc(runs, func(run *Run) bool { return run.priority != 0 || run.isUrgent }) {
+	runs, shares := dispatcher.activeRuns, &dispatcher.shares
+	mayChange := func(run *Run) bool { return run.priority != 0 || run.isUrgent }
+	if !shares.prefetchesShortQueues && !slices.ContainsFunc(runs, mayChange) {
 		return
 	}
 	lowestPriorities := map[*group]int32{}
@@ -26,7 +28,9 @@ func (dispatcher *Dispatcher) markUrgentRuns() {
 	}
 	remainingCount := dispatcher.statistics.SlotCount / slotsPerUrgentCall
 	for _, run := range runs {
-		run.isUrgent = run.priority > lowestPriorities[run.group] && run.callCounts.running <= remainingCount
+		isSmall := shares.prefetchesShortQueues && run.countUsableSlots() < shares.fairShare
+		run.isUrgent = (run.priority > lowestPriorities[run.group] || isSmall) &&
+			run.callCounts.running <= remainingCount
 		if run.isUrgent {
 			remainingCount -= run.callCounts.running
 		}
