@@ -61,6 +61,17 @@ paths:
             application/json:
               schema: {type: object, properties: {control_version: {type: string}}}
         default: *error
+  /v1/runs/{run}/deletion:
+    get:
+      summary: Check whether the cluster keeps a deleted run with this id until the archive is done with it
+      parameters: [*run]
+      responses:
+        "200":
+          description: problem, unless empty, is why that may last
+          content:
+            application/json:
+              schema: {type: object, properties: {is_pending: {type: boolean}, problem: {type: string}}}
+        default: *error
   /v1/runs/{run}/pause:
     post:
       summary: Start no more calls

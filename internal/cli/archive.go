@@ -154,6 +154,12 @@ func restoreArchivedRuns(
 		return cmp.Or(catalogErr, errors.New("the archive has no run that was not deleted"))
 	}
 	restoreRuns := func(ctx context.Context, opened connection) error {
+		if !isCheck { // The cluster may still be archiving the last steps of a run that it has just deleted.
+			if err := requireFinishedDeletions(ctx, opened.Client, runs); err != nil {
+				return err
+			}
+			runs, catalogErr = selectArchivedRuns(ctx, flag, ids)
+		}
 		failures := []error{catalogErr, restoreGroups(ctx, command, opened, flag, func(name string) bool {
 			isInGroup := func(run *archive.Run) bool { return run.Entry.GetSpec().GetGroupName() == name }
 			return len(ids) == 0 || slices.ContainsFunc(runs, isInGroup)
@@ -185,6 +191,16 @@ func restoreArchivedRuns(
 		return restoreRuns(command.Context(), connection{})
 	}
 	return flags.useConnection(command.Context(), restoreRuns)
+}
+
+func requireFinishedDeletions(ctx context.Context, cluster *client.Client, runs []*archive.Run) error {
+	return forEachRun(runs, func(_ int, run *archive.Run) error {
+		problem, err := waitForDeletion(ctx, cluster, run.Entry.GetName())
+		if problem != "" {
+			return fmt.Errorf("the archive may lack steps of the deleted run %q: %s", run.Entry.GetName(), problem)
+		}
+		return err
+	})
 }
 
 // restoreGroups keeps the settings of each group that already has a weight or a budget.
@@ -243,25 +259,17 @@ func printArchivedRuns(command *cobra.Command, flag archiveFlag, selection *runS
 // archiveNoticeDelay is how long a local cluster waits for the archive before it says why.
 const archiveNoticeDelay = 2 * time.Second
 
-// waitUntilArchived is waitForArchive if the servers have one. No worker may be running.
+// waitUntilArchived keeps the servers until the archive has the steps of stopped, or if that is nil of all runs, and
+// updates stopped.ArchivedStep. No worker may be running.
 func (local *localClusterFlags) waitUntilArchived(
 	ctx context.Context, cluster *client.Client, stopped *api.RunStatus, stderr io.Writer,
 ) error {
 	if local.archive.bucket == nil {
 		return nil
 	}
-	if err := waitForArchive(ctx, cluster, stopped, stderr); err != nil {
-		return fmt.Errorf("%w\nthe archive may lack saved steps; the same command copies them", err)
-	}
-	return nil
-}
-
-// waitForArchive returns once the archive has the steps of stopped, or if that is nil every earlier change. It updates
-// stopped.ArchivedStep.
-func waitForArchive(ctx context.Context, cluster *client.Client, stopped *api.RunStatus, stderr io.Writer) error {
 	startTime := time.Now()
 	noticeTime := startTime.Add(archiveNoticeDelay)
-	return pollUntilDone(ctx, func() (isDone bool, err error) {
+	err := pollUntilDone(ctx, func() (isDone bool, err error) {
 		elapsed := time.Since(startTime)
 		health, err := cluster.GetClusterHealth(ctx)
 		if err != nil {
@@ -284,4 +292,8 @@ func waitForArchive(ctx context.Context, cluster *client.Client, stopped *api.Ru
 		}
 		return isDone, nil
 	})
+	if err != nil {
+		return fmt.Errorf("%w\nthe archive may lack saved steps; the same command copies them", err)
+	}
+	return nil
 }

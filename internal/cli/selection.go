@@ -122,7 +122,7 @@ func bindRuns(
 			}
 			return forEachRun(runs, func(_ int, run *api.RunStatus) error {
 				// A filter also selects runs that have ended, which are as stopped as they can be.
-				if selection.hasFilter() && run.HasEnded() && command.Name() != "delete" {
+				if selection.hasFilter() && run.HasEnded() {
 					return nil
 				}
 				err := execute(ctx, openRun{opened, run})

@@ -416,9 +416,11 @@ type ArchivedStep struct {
 	Step             int32                  `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
 	RewindGeneration uint64                 `protobuf:"fixed64,2,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
 	// The leader has yet to read the run's newest manifest.
-	IsLoading     bool `protobuf:"varint,3,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLoading bool `protobuf:"varint,3,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	// Why a deleted run is not archived or purged yet, if that may last.
+	DeletionProblem string `protobuf:"bytes,140,opt,name=deletion_problem,json=deletionProblem,proto3" json:"deletion_problem,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchivedStep) Reset() {
@@ -472,6 +474,13 @@ func (x *ArchivedStep) GetIsLoading() bool {
 	return false
 }
 
+func (x *ArchivedStep) GetDeletionProblem() string {
+	if x != nil {
+		return x.DeletionProblem
+	}
+	return ""
+}
+
 var File_outstep_v1_archive_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_archive_proto_rawDesc = "" +
@@ -517,12 +526,13 @@ const file_outstep_v1_archive_proto_rawDesc = "" +
 	"\x04runs\x18\x03 \x03(\v2#.outstep.v1.ArchiveStatus.RunsEntryR\x04runs\x1aQ\n" +
 	"\tRunsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.outstep.v1.ArchivedStepR\x05value:\x028\x01\"z\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.outstep.v1.ArchivedStepR\x05value:\x028\x01\"\xa6\x01\n" +
 	"\fArchivedStep\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12+\n" +
 	"\x11rewind_generation\x18\x02 \x01(\x06R\x10rewindGeneration\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18\x03 \x01(\bR\tisLoadingJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06B\x15Z\x13outstep/internal/pbb\x06proto3"
+	"is_loading\x18\x03 \x01(\bR\tisLoading\x12*\n" +
+	"\x10deletion_problem\x18\x8c\x01 \x01(\tR\x0fdeletionProblemJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06B\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_archive_proto_rawDescOnce sync.Once

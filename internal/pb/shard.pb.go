@@ -272,8 +272,10 @@ func (x *PacedRuns) GetRunUids() []uint64 {
 }
 
 type GetRunRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Selects a run with a pending deletion instead of the visible one.
+	IsDeleted     bool `protobuf:"varint,140,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *GetRunRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *GetRunRequest) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 type ListRunsResponse struct {
@@ -2091,9 +2100,11 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x0epaced_run_uids\x18P \x03(\x06R\fpacedRunUids\"<\n" +
 	"\tPacedRuns\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x19\n" +
-	"\brun_uids\x18\x02 \x03(\x06R\arunUids\"#\n" +
+	"\brun_uids\x18\x02 \x03(\x06R\arunUids\"C\n" +
 	"\rGetRunRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"is_deleted\x18\x8c\x01 \x01(\bR\tisDeleted\"7\n" +
 	"\x10ListRunsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\"\x94\x01\n" +
 	"\bShardRun\x12\x14\n" +

@@ -233,6 +233,31 @@ func TestArchiveGetsTheStepsAndTheGroupOfARunThatIsDeletedDuringAnOutage(t *test
 	require.Equal(t, groups, runOutstep(t, "group", "list", "--json", "--data-dir", restored))
 }
 
+// The interval is so long that only the deletion causes another increment.
+func TestRestoreThatFollowsADeletionHasEveryStep(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	url, release := "file://"+t.TempDir(), make(chan struct{})
+	cluster := startCluster(t, localcluster.Config{
+		WorkerCount: 1, SlotCount: 8, ServerFlags: []string{"--archive", url},
+	})
+	town := cluster.submitRun(t, startModel(t, func(call *call) {
+		if call.waitForRelease(release); call.Step > 5 {
+			<-call.request.Context().Done()
+		}
+		respondRandomly(call)
+	}).writeScenario(t, 20, buildAgentLines(4)...))
+	town.waitUntilArchived(0)
+	close(release)
+	waitUntil(t, "five steps are saved", func() bool { return town.getStatus().MinStep == 5 })
+	waitUntil(t, "the run is deleted", func() bool { // Unlike the command, the request does not wait for the archive.
+		response, err := http.Post("http://"+cluster.Servers[0].Address+"/v1/runs/"+town.id+"/delete", "", nil)
+		return err == nil && response.Body.Close() == nil && response.StatusCode < http.StatusInternalServerError
+	})
+	town.runCommand("restore", "--archive", url)
+	require.Equal(t, 5, town.getStatus().MinStep)
+}
+
 func TestPurgeRemovesOnlyItsRunFromTheArchive(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()

@@ -97,6 +97,11 @@ func (client *Client) ControlRun(ctx context.Context, run api.RunReference, acti
 	return err
 }
 
+// GetDeletion tells whether the cluster keeps a deleted run with id for the archive.
+func (client *Client) GetDeletion(ctx context.Context, id string) (*api.Deletion, error) {
+	return requestJSON[api.Deletion](ctx, client, request{path: buildRunPath(api.RunReference{ID: id}, "/deletion")})
+}
+
 // CheckAgent returns an error unless a run with births has saved the first step of an agent with this id.
 func (client *Client) CheckAgent(ctx context.Context, run *api.RunStatus, id string) error {
 	// Either step is the first of a child, or one of an initial agent with such an id.

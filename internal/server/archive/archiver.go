@@ -185,6 +185,9 @@ func (archiver *archiver) writeIncrement(ctx context.Context, state *runState, i
 	if err != nil {
 		return err
 	}
+	if increment.deletion != nil && extended.head.GetCoveredSteps() >= 0 {
+		_ = archiver.layout.putMarker(ctx, deletedDirectory, uid) // markDeletedRuns repeats it after the drop.
+	}
 	archiver.mutex.Lock()
 	defer archiver.mutex.Unlock()
 	switch state.chain = extended; {
@@ -221,14 +224,19 @@ func (archiver *archiver) getStatus() *pb.ArchiveStatus {
 			age, lateErr = runAge, state.describeDelay()
 		}
 	}
+	var outage string
 	switch {
 	case archiver.probeErr != nil || bucketErr != nil:
-		status.Problem = fmt.Sprint("the archive is unreachable or full: ", cmp.Or(archiver.probeErr, bucketErr))
+		outage = fmt.Sprint("the archive is unreachable or full: ", cmp.Or(archiver.probeErr, bucketErr))
 	case time.Since(archiver.probeTime) > archiver.Interval/pollsPerInterval+2*probeTimeout:
-		status.Problem = "the archive does not respond"
+		outage = "the archive does not respond"
 	case age > maxAge:
 		status.Problem = fmt.Sprintf("the archive is over %v behind: %v", maxAge, lateErr)
 	}
+	for uid, state := range archiver.runs {
+		status.Runs[uid].DeletionProblem = state.describeDeletionProblem(outage)
+	}
+	status.Problem = cmp.Or(outage, status.Problem)
 	status.Age = durationpb.New(age)
 	return status
 }

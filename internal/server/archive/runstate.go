@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 
@@ -71,6 +72,18 @@ func (state *runState) describeDelay() error {
 			state.entry.GetName(), world.RunUID(state.entry.GetUid()).FormatKeptID(), cause)
 	}
 	return fmt.Errorf("run %q: %w", state.entry.GetName(), cause)
+}
+
+// describeDeletionProblem takes the archive's own problem, or "".
+func (state *runState) describeDeletionProblem(outage string) string {
+	_, isInconsistent := errors.AsType[*api.Error](state.err)
+	switch {
+	case state.deletion == nil || state.canBeDropped():
+		return ""
+	case outage == "" && (isInconsistent || time.Since(state.syncTime) > maxAge):
+		return cmp.Or(state.err, errBacklog).Error()
+	}
+	return outage
 }
 
 // describeRollback returns "" unless the run would compute steps again that the archive has.

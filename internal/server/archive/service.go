@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,7 +111,7 @@ func (service *Service) pollStatus(ctx context.Context) {
 		// A new leader lists each run before it has loaded its chain.
 		for uid, step := range latest.GetRuns() {
 			if known := service.status.GetRuns()[uid]; step.GetIsLoading() && known != nil {
-				latest.Runs[uid] = known
+				step.Step, step.RewindGeneration, step.IsLoading = known.Step, known.RewindGeneration, known.IsLoading
 			}
 		}
 		service.status, service.statusTime = latest, time.Now()
@@ -135,6 +136,19 @@ func (service *Service) DeferDeletion(request *pb.ControlRunRequest, purges bool
 	if service != nil && request.GetAction() == pb.RunAction_RUN_ACTION_DELETE {
 		request.PendingDeletion = &pb.PendingDeletion{Purges: purges, RequestTime: time.Now().UnixMilli()}
 	}
+}
+
+// DescribeDeletionProblem returns "" if the pending deletion of run is about to end.
+func (service *Service) DescribeDeletionProblem(run *pb.Run) string {
+	problem := "the servers run without --archive"
+	if status := service.GetStatus(); status != nil {
+		problem = status.GetRuns()[run.GetUid()].GetDeletionProblem()
+	}
+	if problem == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s; `outstep delete %s` discards what the archive lacks",
+		problem, world.RunUID(run.GetUid()).FormatKeptID())
 }
 
 // GetArchivedStep returns the step up to which the archive can restore run, or nil. minStep is the run's.

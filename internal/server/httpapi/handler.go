@@ -103,6 +103,7 @@ func NewHandler(config Config) http.Handler {
 		{"PUT", "/v1/runs/{run}", handler.serveSubmission},
 		{"POST", "/v1/runs/{run}/rewind", handler.bindControl(handler.serveRewind)},
 		{"GET", "/v1/runs/{run}/control-version", handler.serveControlVersion},
+		{"GET", "/v1/runs/{run}/deletion", handler.serveDeletion},
 		{"GET", "/v1/runs", handler.serveRunList},
 		{"GET", "/v1/cluster", handler.serveCluster},
 		{"GET", "/v1/cluster/health", handler.serveClusterHealth},

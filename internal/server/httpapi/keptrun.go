@@ -39,3 +39,15 @@ func (handler *handler) describeDeletion(request *http.Request, run *pb.Run, con
 	handler.Archive.DeferDeletion(control, purges)
 	return err
 }
+
+func (handler *handler) serveDeletion(writer http.ResponseWriter, request *http.Request) error {
+	run, err := handler.Cluster.GetDeletedRun(request.Context(), request.PathValue("run"))
+	if err != nil && status.Code(err) != codes.NotFound {
+		return err
+	}
+	deletion := api.Deletion{IsPending: err == nil && run.IsVisibleToGroup(getCallerGroup(request.Context()))}
+	if deletion.IsPending {
+		deletion.Problem = handler.Archive.DescribeDeletionProblem(run)
+	}
+	return writeJSON(writer, deletion)
+}

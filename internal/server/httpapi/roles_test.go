@@ -23,7 +23,8 @@ import (
 // routesByRole lists every route under the lowest role that may use it.
 var routesByRole = map[pb.Role]string{
 	pb.Role_ROLE_NONE: `GET /healthz, GET /readyz`,
-	pb.Role_ROLE_READ: `GET /v1/runs, GET RUN, GET RUN/spec, GET RUN/control-version, GET RUN/backup, GET RUN/map,
+	pb.Role_ROLE_READ: `GET /v1/runs, GET RUN, GET RUN/spec, GET RUN/control-version,
+		GET RUN/deletion, GET RUN/backup, GET RUN/map,
 		GET RUN/agents, GET RUN/agents/{id}/steps/{t}, GET RUN/agents/{id}/blockers, GET RUN/agents/{id}/outputs,
 		GET RUN/agents/{id}/inbox/{t}, GET RUN/undelivered/{t}, GET RUN/totals, GET RUN/snapshots/{t}, GET RUN/stream,
 		GET RUN/records, POST RUN/scan, GET /v1/cluster, GET /v1/cluster/health, GET /v1/cluster/servers,

@@ -24,6 +24,13 @@ func (cluster *Cluster) GetRun(ctx context.Context, name string) (*pb.Run, error
 	})
 }
 
+// GetDeletedRun is GetRun for a run with a pending deletion.
+func (cluster *Cluster) GetDeletedRun(ctx context.Context, name string) (*pb.Run, error) {
+	return readShard(ctx, cluster, 0, 0, func(ctx context.Context, reader shardReader) (*pb.Run, error) {
+		return reader.GetRun(ctx, &pb.GetRunRequest{Name: name, IsDeleted: true})
+	})
+}
+
 // ListRuns returns the visible runs.
 func (cluster *Cluster) ListRuns(ctx context.Context) ([]*pb.Run, error) {
 	return readShard(ctx, cluster, 0, 0, func(ctx context.Context, reader shardReader) ([]*pb.Run, error) {

@@ -101,7 +101,11 @@ func (server *server) ListRuns(ctx context.Context, _ *emptypb.Empty) (*pb.ListR
 
 func (server *server) GetRun(ctx context.Context, request *pb.GetRunRequest) (run *pb.Run, err error) {
 	err = server.readLinearizable(ctx, catalogShard, func(local *store.Store) error {
-		run, err = local.GetRun(request.GetName())
+		if request.GetIsDeleted() {
+			run, err = local.GetDeletedRun(request.GetName())
+		} else {
+			run, err = local.GetRun(request.GetName())
+		}
 		return err
 	})
 	pb.RemoveWorkerAccounts(run)

@@ -51,12 +51,21 @@ func (store *Store) readLatestLedger(entry *pb.Run) error {
 }
 
 // GetRun returns the visible run of this name. It reads no entry of another name.
-func (store *Store) GetRun(name string) (found *pb.Run, err error) {
+func (store *Store) GetRun(name string) (*pb.Run, error) {
+	return store.findEntry(name, (*pb.Run).IsVisible)
+}
+
+// GetDeletedRun is GetRun for a run with a pending deletion.
+func (store *Store) GetDeletedRun(name string) (*pb.Run, error) {
+	return store.findEntry(name, func(entry *pb.Run) bool { return entry.GetPendingDeletion() != nil })
+}
+
+func (store *Store) findEntry(name string, isSelected func(*pb.Run) bool) (found *pb.Run, err error) {
 	err = store.useDatabase(func(*pebble.DB) error {
 		return store.iterateVerifiedRange(makeNameRange(name), func(iterator *pebble.Iterator) error {
 			entry := new(pb.Run)
 			err := store.readVerifiedMessage(appendRunKey(nil, prefixCatalog, decodeTrailingUID(iterator.Key())), entry)
-			if err != nil || !entry.IsVisible() || entry.GetName() != name {
+			if err != nil || !isSelected(entry) || entry.GetName() != name {
 				return err
 			}
 			found = entry
