@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,12 +100,19 @@ func measureInput(b *testing.B, client *http.Client, url, id string, requestID i
 }
 
 // BenchmarkInputFailover is BenchmarkLargeFailover for a run that has received half of its inputs. The others are
-// spread over its remaining steps. Use -benchtime=1x.
+// spread over its remaining steps. For the later crashes, a straggler widens the skew, so the run has a standby.
+// Use -benchtime=1x.
 func BenchmarkInputFailover(b *testing.B) {
-	const pastStepCount, stepCount = 5, 5000
+	const pastStepCount, stepCount, stragglerSkew = 5, 5000, 48
 	for _, count := range []int{0, *storedInputCount} {
 		b.Run(fmt.Sprint(count, "_inputs"), func(b *testing.B) {
-			c, ids := startScaleCluster(b, newStubModel(func(*http.Request) {})), listTownIDs(b)
+			var needsStraggler atomic.Bool
+			c := startScaleCluster(b, newStubModel(func(*http.Request) {
+				if needsStraggler.Swap(false) {
+					<-b.Context().Done()
+				}
+			}))
+			ids := listTownIDs(b)
 			file, err := os.Create(filepath.Join(b.TempDir(), "inputs.jsonl"))
 			require.NoError(b, err)
 			writer := bufio.NewWriter(file)
@@ -122,17 +130,27 @@ func BenchmarkInputFailover(b *testing.B) {
 			fmt.Printf("submitted %d inputs in %v\n", count, time.Since(startTime))
 			c.waitForStatus(runID, func(status history.Status) bool { return status.MinStep >= 2*pastStepCount })
 			fmt.Printf("reached step %d after %v\n", 2*pastStepCount, time.Since(startTime))
-			c.isSlow.Store(true)
-			for range 3 {
-				b.Run("crash", func(b *testing.B) {
-					c.b = b
-					leader, _ := c.FindReplicas(0)
-					c.measureFailover()
-					leader.WaitForExit()
-					leader.Start()
-					c.WaitUntilReady()
-				})
-			}
+			c.measureCrashes(b, "crash")
+			needsStraggler.Store(true)
+			c.waitForStatus(runID, func(status history.Status) bool {
+				return status.MaxStep >= status.MinStep+stragglerSkew
+			})
+			c.measureCrashes(b, "crash_with_standby")
 		})
 	}
+}
+
+func (c *scaleCluster) measureCrashes(b *testing.B, name string) {
+	c.isSlow.Store(true)
+	for range 3 {
+		b.Run(name, func(b *testing.B) {
+			c.b = b
+			leader, _ := c.FindReplicas(0)
+			c.measureFailover()
+			leader.Start()
+			c.WaitUntilReady()
+		})
+	}
+	c.b = b
+	c.isSlow.Store(false)
 }

@@ -133,6 +133,12 @@ func (c *scaleCluster) measureFailover() {
 	c.b.ReportMetric(followers[0].GetResidentMiB(), "follower-MiB")
 	startTime, callCount := time.Now(), c.callCount.Load()
 	leader.SendSignal(syscall.SIGKILL)
+	// The kernel frees a process's memory before it closes its sockets, which is how the others learn of the crash.
+	exitTime := make(chan time.Duration, 1)
+	go func() {
+		leader.WaitForExit()
+		exitTime <- time.Since(startTime)
+	}()
 	var elapsed, lastCall, longestGap, firstCall, fullRate time.Duration
 	for ; elapsed < fullRate+2*time.Second; time.Sleep(time.Millisecond) {
 		elapsed = time.Since(startTime)
@@ -147,6 +153,7 @@ func (c *scaleCluster) measureFailover() {
 			callCount, lastCall = count, elapsed
 		}
 	}
+	c.b.ReportMetric((<-exitTime).Seconds()*1000, "exit-ms")
 	c.b.ReportMetric(firstCall.Seconds()*1000, "first-call-ms")
 	c.b.ReportMetric(fullRate.Seconds()*1000, "full-rate-ms")
 }
