@@ -94,11 +94,29 @@ servers, 3 shards and 20,000 agents.
 | 100 | 5.6 / 7.5 / 11 | 2 | 1,027 |
 | 2,000 | 10 / 16 / 26 | 2 | 1,025 |
 
-With 10^7 inputs, the first call came 293, 258 and 241 ms after the coordinator's crash, against 129, 151 and 169 ms without any. **That
-misses the goal of no delay.** Half of the inputs were delivered, and the others were 1,000 for each later step. The likely cause is the
-load's read of the recipients between the lowest and the highest clock, which a standby could keep instead. Submitting the 10^7 took 126 s.
+With 10^7 inputs, the first call came 293, 258 and 241 ms after the coordinator's crash, against 129, 151 and 169 ms without any. Half of the inputs were
+delivered, and the others were 1,000 for each later step. Submitting the 10^7 took 126 s.
 
-What limits the speed: a load reads every pair of step and recipient between the clocks, each with its own digest, before its first call.
+I blamed the load's read of the recipients between the clocks, and let the standby read them ahead before measuring. That run had a skew of 3 to 7 and no standby, and
+the read took 7 to 9 ms of 257, 196 and 242, against 125, 168 and 206 ms without inputs. Most of the difference precedes the election: the kernel frees a killed process's memory before it closes its sockets, at about 0.12 ms a MiB, and
+the submission has filled the server's caches. The benchmark now reports that time, and adds crashes at a skew of 48. Two copies shared a machine, on 16 cores each.
+
+| Milliseconds | Skew | Until the process has exited | From then to the first call |
+| --- | --- | --- | --- |
+| No inputs | A few steps | 52 to 66 | 103, 103, 122, 131, 134, 172 |
+| 10^7 inputs | A few steps | 79 to 146 | 124, 128, 147, 150, 160, 169 |
+| No inputs | 48 | 68 to 95 | 71, 78, 80, 81, 90, 94 |
+| 10^7 inputs, read at the takeover | 48 | 125, 141 | 181, 234 |
+| 10^7 inputs, read by the standby | 48 | 122 | 86 |
+
+A timeout cut off the other crashes of the last two rows. So the standby's read removes the one cost that grew with the inputs, and the takeover is within the range of
+a run without any. **The whole failover is still 50 to 80 ms longer,** for the exit. A server whose caches records have filled should show the same, which was not measured.
+The killed server also needed about 17 s to become ready in two of three restarts, which has not been traced.
+
+A standby must read from its own server's store, and is dropped if that store is replaced. Another replica can be ahead with inputs that a rollback then
+loses, and a recipient without an input would be woken for nothing.
+
+What limits the speed: a load without a standby reads every pair of step and recipient between the clocks, at 1 to 2 µs each, before its first call.
 A submission writes eight keys an input through shard 0, and reached 79,000 inputs a second. Live inputs were not driven to a limit.
 The first input of a town of 110,000 mostly idle agents took 1.8 s in one trial on a loaded machine, because the lowest clock must first
 pass the highest. No benchmark has compared a run without inputs before and after this feature.

@@ -31,6 +31,26 @@ Both ran once on 32 cores, beside other work with a load average of 100 to 200.
 
 The small run preceded [the fix for late reports](slowdowns-and-random-rejections.md), and found that fault.
 
+## The living town
+
+`BenchmarkLivingTown` has the same faults. In addition, 0.2% of the calls spawn and as many remove, 5% send a message with `message_delay: 1` and guesses, and half of those go to
+a neighbor, which is a child if one is in sight. Clients with tokens of the run's group send 100 inputs a second and keep 1,000 streams, and the servers write an archive.
+The crowd begins larger, so that 3,000 of it are left at step 240. Besides lockstep, the checks compare every event with the records, the list of inputs with the replies,
+and the archive's export with the cluster's. Each column is one run on 16 idle cores, at time scale 0.1.
+
+| | 150 steps | 300 steps |
+| --- | --- | --- |
+| Lower bound, the model's faults, and the wall time | 299.1, 59.8 and 373.2 s | 595.8, 119.2 and 731.0 s |
+| Lower bound over the time outside those faults | 0.954 | 0.974 |
+| Ids, skipped steps and repeated calls | 25,844, 32 and 268 | 31,769, 61 and 313 |
+| Inputs: p50, p99 and the worst | 9.1, 93 and 870 ms | 7.3, 57 and 885 ms |
+| Events: p99 and the worst | 199 and 244 ms | 173 and 233 ms |
+| The archive's worst lag | 26 s | 23 s |
+
+I expected each skipped step and each killed worker to stall the town, since saved steps have a skew of 1. They do not: the guesses of the next step fill the slots
+meanwhile, and a step with a skip takes 2.0 s like the others. The crowd costs nothing either. Of the 16 s that are lost, about 6 are a steady 1%, and 4 follow the slowdown. The faults cost
+about the same in a shorter run, so 2,000 agents for 60 s reach only 0.72. No check has failed at any size.
+
 ## Behind a real gateway
 
 A run of 8 agents and 40 steps streamed through LiteLLM 1.117.1 with its cache on, once, from a mock model that always failed one step. The mock had outages of 8 s
