@@ -73,3 +73,7 @@ Regions that outlive their coordinator would shorten the second. They would need
   most of their time in outstep, and a block is filled gradually.
 - **A region's refusal of an update means a bug in regions.** Two seeds instead showed that a resumed feed applied stored records before it had
   seen their generation. They now wait for it.
+
+## Do regions stay?
+
+Every change of the readiness rule must be repeated in them, so they stay only if they gain 1.5x for a million agents. They run on other servers, so only separate machines can tell.
