@@ -22,6 +22,8 @@ const (
 	minBatchingSlotsPerWorker = 4
 	// The fastest calls end first, so a new run's mean latency is too low until it has this many for each running call.
 	minLatencySamplesPerCall = 4
+	// Among hundreds of runs, the lowest mean of fewer calls would be far too low.
+	minLatencySampleCount = 256
 )
 
 // ReportPolicy has the thresholds at which workers begin to collect their reports. Tests lower them.
@@ -85,7 +87,7 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 }
 
 func (run *Run) hasSettledLatency() bool {
-	minCount := minLatencySamplesPerCall * max(run.callCounts.running, minLatencySamplesPerCall)
+	minCount := max(minLatencySamplesPerCall*run.callCounts.running, minLatencySampleCount)
 	return run.speculation.meanLatency.SampleCount >= float64(min(minCount, latencyWindow))
 }
 

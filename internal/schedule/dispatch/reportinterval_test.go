@@ -154,7 +154,9 @@ func newManyRunFixture(t *testing.T) *sweepFixture {
 func TestReportInterval_IgnoresTheFirstCallsOfANewRun(t *testing.T) {
 	sweep := newManyRunFixture(t)
 	added := sweep.addIsolatedAgents(20, &pb.Model{})
-	added.speculation.meanLatency.AddSample(float64(sweepLatency/10), latencyWindow)
+	for range 20 {
+		added.speculation.meanLatency.AddSample(float64(sweepLatency/10), latencyWindow)
+	}
 	sweep.takeStarts(sweepLatency)
 	require.InEpsilon(t, sweepLatency/reportIntervalsPerLatency, sweep.GetStatistics().ReportInterval, 0.3)
 
