@@ -83,14 +83,11 @@ func (selection *runSelection) requireRuns(ctx context.Context, cluster *client.
 	return runs, err
 }
 
-// maxConcurrentRunCount bounds the requests that one command has in flight.
-const maxConcurrentRunCount = 64
-
 // forEachRun visits every run, also after a failure, and returns the distinct errors in order.
 func forEachRun[Run any](runs []Run, visit func(index int, run Run) error) error {
 	failures := make([]error, len(runs))
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentRunCount)
+	group.SetLimit(client.MaxConcurrentRequestCount)
 	for index, run := range runs {
 		group.Go(func() error {
 			failures[index] = visit(index, run)

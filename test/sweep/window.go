@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"outstep/internal/cli/bench"
+	"outstep/internal/cli/client"
 	"outstep/internal/contexts"
 	"outstep/internal/rpc/api"
 )
@@ -52,6 +52,16 @@ func (sweep *sweep) measureWindow(ctx context.Context, monitor *monitor) error {
 	commands.Go(func() error {
 		return sweep.submitShortRuns(ctx, int(sweep.duration/sweep.submitInterval), sweep.submitInterval, &submissions)
 	})
+	if sweep.pauseCount > 0 { // A group with paused runs may lack the ready steps for its share.
+		commands.Go(func() error {
+			contexts.Sleep(ctx, sweep.duration*2/5)
+			samples, err := sampleRuns(ctx, sweep.runs)
+			if err == nil {
+				_, err = sweep.printRunRates("window: before the pause", before, samples)
+			}
+			return err
+		})
+	}
 	for index, experiment := range []func(context.Context) error{
 		sweep.submitBurst, sweep.pauseAndResume, sweep.compareUrgentRun,
 	} {
@@ -70,7 +80,7 @@ func (sweep *sweep) measureWindow(ctx context.Context, monitor *monitor) error {
 	if err != nil {
 		return err
 	}
-	totalRate, err := sweep.printRunRates(before, after)
+	totalRate, err := sweep.printRunRates("window", before, after)
 	monitor.printSummary(startTime, endTime)
 	log.Printf("window: status: %v", &statuses)
 	log.Printf("window: submissions: %v", &submissions)
@@ -120,9 +130,12 @@ func (sweep *sweep) pauseAndResume(ctx context.Context) error {
 	others, paused := sweep.runs[:sweep.runCount-sweep.pauseCount], sweep.runs[sweep.runCount-sweep.pauseCount:]
 	controlRuns := func(action string) error {
 		startTime := time.Now()
-		err := forEachRun(paused, func(_ int, run bench.Config) error {
-			return sweep.client.ControlRun(ctx, api.RunReference{ID: run.RunName}, action)
-		})
+		var requests errgroup.Group
+		requests.SetLimit(client.MaxConcurrentRequestCount) // as in `outstep pause`
+		for _, run := range paused {
+			requests.Go(func() error { return sweep.client.ControlRun(ctx, api.RunReference{ID: run.RunName}, action) })
+		}
+		err := requests.Wait()
 		log.Printf("window: %s of %d runs: %v", action, len(paused), time.Since(startTime).Round(time.Millisecond))
 		return err
 	}
@@ -177,7 +190,7 @@ func sumRates(before, after []runSample) (totalRate float64) {
 	return totalRate
 }
 
-func (sweep *sweep) printRunRates(before, after []runSample) (totalRate float64, err error) {
+func (sweep *sweep) printRunRates(prefix string, before, after []runSample) (totalRate float64, err error) {
 	rates, groupRates := make([]float64, len(after)), make([]float64, max(1, sweep.groupCount))
 	for index, sample := range after {
 		if sample.State != api.StateRunning {
@@ -188,8 +201,8 @@ func (sweep *sweep) printRunRates(before, after []runSample) (totalRate float64,
 		groupRates[index%len(groupRates)] += rates[index] / sweep.getWeight(index%len(groupRates))
 	}
 	totalRate = sumRates(before, after)
-	log.Printf("window: %.0f steps/s; runs %s of the mean, groups %s for each unit of weight",
-		totalRate, describeSpread(rates), describeSpread(groupRates))
+	log.Printf("%s: %.0f steps/s; runs %s of the mean, groups %s for each unit of weight",
+		prefix, totalRate, describeSpread(rates), describeSpread(groupRates))
 	return totalRate, nil
 }
 

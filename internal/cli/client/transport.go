@@ -12,14 +12,17 @@ import (
 	"outstep/internal/rpc/transport"
 )
 
-const maxIdleConnectionCount = 64
+// MaxConcurrentRequestCount bounds the requests of a command for many runs. Each pause waits for its workers, which
+// takes up to a second in a busy cluster, and pauses that are sent together share that wait.
+const MaxConcurrentRequestCount = 256
 
 // newTransport uses no proxy, so the token reaches only the servers.
 func newTransport(
 	servers []string, security transport.Security,
 ) (scheme string, httpTransport *http.Transport, err error) {
 	httpTransport = &http.Transport{
-		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
+		MaxIdleConnsPerHost: MaxConcurrentRequestCount, IdleConnTimeout: 10 * time.Second,
+		DisableCompression: true,
 	}
 	if err := security.LoadCAFile(); err != nil {
 		return "", nil, err
