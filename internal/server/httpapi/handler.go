@@ -50,15 +50,15 @@ type route struct {
 
 type handler struct {
 	Config
-	routes             []route
-	waits, submissions *limiter
-	streams, lookups   *memoryBudget
-	viewers            viewerTracker
-	feeds              *feed.Hub
-	eventStreams       *limiter
-	largePages         *memoryBudget
-	smallScenarios     *limiter
-	largeScenarioBytes *semaphore.Weighted
+	routes                              []route
+	waits, submissions, openSubmissions *limiter
+	streams, lookups                    *memoryBudget
+	viewers                             viewerTracker
+	feeds                               *feed.Hub
+	eventStreams                        *limiter
+	largePages                          *memoryBudget
+	smallScenarios                      *limiter
+	largeScenarioBytes                  *semaphore.Weighted
 	// sharedSpecs has the spec of each run's latest waiting read, by UID.
 	sharedSpecs *lru.Cache[uint64, *pb.RunSpec]
 	// runsWithRooms has the UIDs of the runs in whose maps a room has appeared.
@@ -69,10 +69,11 @@ type handler struct {
 func NewHandler(config Config) http.Handler {
 	handler := &handler{
 		Config: config, waits: newLimiter("waiting reads", maxWaitingReadCount),
-		streams:     newMemoryBudget("bulk transfers", streamBudgetBytes),
-		lookups:     newMemoryBudget("large records, id lists and live maps", lookupBudgetBytes),
-		submissions: newLimiter("submissions", maxSubmissionCount),
-		feeds:       feed.NewHub(config.Cluster), eventStreams: newLimiter("streams", maxViewerCount),
+		streams:         newMemoryBudget("bulk transfers", streamBudgetBytes),
+		lookups:         newMemoryBudget("large records, id lists and live maps", lookupBudgetBytes),
+		openSubmissions: newLimiter("open submissions", maxOpenSubmissionCount),
+		submissions:     newLimiter("submissions", maxSubmissionCount),
+		feeds:           feed.NewHub(config.Cluster), eventStreams: newLimiter("streams", maxViewerCount),
 		largePages:         newMemoryBudget("large records in streams", largePageBudgetBytes),
 		smallScenarios:     newLimiter("submissions in JSON", maxSmallScenarioCount),
 		largeScenarioBytes: semaphore.NewWeighted(api.MaxScenarioBytes),

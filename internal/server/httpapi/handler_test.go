@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v4"
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
@@ -224,9 +226,36 @@ func TestForwardFramesRefusesMalformedBodies(t *testing.T) {
 	} {
 		err := forwardFrames(http.NewResponseController(httptest.NewRecorder()),
 			httptest.NewRequest("PUT", "/", strings.NewReader(body)),
-			func(*pb.SubmitRequest) error { return nil })
+			admitAnyFrame, func(*pb.SubmitRequest) error { return nil })
 		require.Equal(t, api.CodeInvalidArgument, convertError(err).Code, name)
 	}
+}
+
+func admitAnyFrame(uint64) error { return nil }
+
+func TestOnlyALargeSubmissionNeedsAPermitBeforeItsFrameIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiter("submissions", 1)
+		forward := func(frameSizes ...int) (upload *uploadPermit, frameCount int, err error) {
+			var body bytes.Buffer
+			for _, size := range frameSizes {
+				_, err := protodelim.MarshalTo(&body, &pb.SubmitRequest{Name: strings.Repeat("x", size)})
+				require.NoError(t, err)
+			}
+			upload = &uploadPermit{limiter: limiter, request: httptest.NewRequest("PUT", "/", &body)}
+			err = forwardFrames(http.NewResponseController(httptest.NewRecorder()), upload.request, upload.admitFrame,
+				func(*pb.SubmitRequest) error { frameCount++; return nil })
+			return upload, frameCount, err
+		}
+		holder, _, err := forward(maxSmallSubmissionBytes, maxSmallSubmissionBytes)
+		require.NoError(t, err)
+		_, frameCount, err := forward(1000, 0, maxSmallSubmissionBytes/2, maxSmallSubmissionBytes/2)
+		require.ErrorIs(t, err, limiter.refusal)
+		require.Equal(t, 3, frameCount)
+		holder.releasePermit()
+		_, _, err = forward(maxSmallSubmissionBytes)
+		require.NoError(t, err)
+	})
 }
 
 func FuzzMatchPath(f *testing.F) {

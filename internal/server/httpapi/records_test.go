@@ -176,7 +176,7 @@ func FuzzForwardFrames(f *testing.F) {
 		request, frameCount := httptest.NewRequest("PUT", "/", strings.NewReader(body)), 0
 		request.SetPathValue("run", fakeshards.RunName)
 		err := forwardFrames(http.NewResponseController(httptest.NewRecorder()),
-			request, func(frame *pb.SubmitRequest) error {
+			request, admitAnyFrame, func(frame *pb.SubmitRequest) error {
 				frameCount++
 				require.Equal(t, fakeshards.RunName, frame.GetName())
 				return nil

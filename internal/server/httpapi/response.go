@@ -33,6 +33,8 @@ const (
 	lookupBudgetBytes = 128 << 20
 	// Submissions are counted apart, so that slow readers cannot block them.
 	maxSubmissionCount = 16
+	// A submission mostly waits for commits. So up to maxSmallSubmissionBytes, it counts only toward this higher limit.
+	maxOpenSubmissionCount, maxSmallSubmissionBytes = 256, 256 << 10
 	// queueTimeout is how long a request above those counts waits for another to end.
 	queueTimeout = 2 * time.Second
 	// stallTimeout is how long a client may take to transfer streamBufferBytes or one frame.
@@ -216,11 +218,18 @@ func newLimiter(kind string, maxCount int64) *limiter {
 }
 
 func (limiter *limiter) runLimited(request *http.Request, run func() error) error {
+	if err := limiter.acquirePermit(request); err != nil {
+		return err
+	}
+	defer limiter.permits.Release(1)
+	return run()
+}
+
+func (limiter *limiter) acquirePermit(request *http.Request) error {
 	ctx, cancel := context.WithTimeout(request.Context(), queueTimeout)
 	defer cancel()
 	if limiter.permits.Acquire(ctx, 1) != nil {
 		return limiter.refusal
 	}
-	defer limiter.permits.Release(1)
-	return run()
+	return nil
 }

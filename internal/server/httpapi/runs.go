@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -106,7 +107,9 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 	if err != nil {
 		return err
 	}
-	return handler.submissions.runLimited(request, func() error {
+	return handler.openSubmissions.runLimited(request, func() error {
+		upload := &uploadPermit{limiter: handler.submissions, request: request}
+		defer upload.releasePermit()
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel() // discards an incomplete submission
 		stream, err := coordinator.Submit(ctx)
@@ -117,7 +120,8 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 		var frameCount atomic.Int64
 		isAdvancing := func() bool { return handler.isSubmissionAdvancing(frameCount.Load()) }
 		err = runWithInterimResponses(writer, request, isAdvancing, func() error {
-			err := forwardFrames(http.NewResponseController(writer), request, func(frame *pb.SubmitRequest) error {
+			controller := http.NewResponseController(writer)
+			err := forwardFrames(controller, request, upload.admitFrame, func(frame *pb.SubmitRequest) error {
 				frameCount.Add(1)
 				frame.CallerGroup = getCallerGroup(ctx)
 				return stream.Send(frame)
@@ -161,14 +165,58 @@ func convertSubmission(response *pb.SubmitResponse) api.Submission {
 	}
 }
 
-// forwardFrames sends each frame of the body. It stops early if the coordinator has ended the stream.
+// uploadPermit takes a permit of limiter once a submission exceeds maxSmallSubmissionBytes.
+type uploadPermit struct {
+	limiter    *limiter
+	request    *http.Request
+	totalBytes uint64
+	isHeld     bool
+}
+
+func (upload *uploadPermit) admitFrame(frameBytes uint64) (err error) {
+	upload.totalBytes += min(frameBytes, api.MaxFrameBytes)
+	if !upload.isHeld && upload.totalBytes > maxSmallSubmissionBytes {
+		err = upload.limiter.acquirePermit(upload.request)
+		upload.isHeld = err == nil
+	}
+	return err
+}
+
+func (upload *uploadPermit) releasePermit() {
+	if upload.isHeld {
+		upload.limiter.permits.Release(1)
+	}
+}
+
+// peekFrameSize waits only for the bytes of the size. It leaves a malformed size or an early end to the decoder.
+func peekFrameSize(body *bufio.Reader) (uint64, error) {
+	for length := 1; length <= binary.MaxVarintLen64; length++ {
+		prefix, err := body.Peek(length)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if size, count := binary.Uvarint(prefix); count != 0 || err != nil {
+			return size, err
+		}
+	}
+	return 0, nil
+}
+
+// forwardFrames sends each frame of the body, whose size it first passes to admit.
+// It stops early if the coordinator has ended the stream.
 func forwardFrames(
-	controller *http.ResponseController, request *http.Request, send func(*pb.SubmitRequest) error,
+	controller *http.ResponseController, request *http.Request,
+	admit func(frameBytes uint64) error, send func(*pb.SubmitRequest) error,
 ) error {
 	body := bufio.NewReaderSize(deadlineReader{request.Body, controller}, streamBufferBytes)
 	for frameCount := 0; ; frameCount++ {
 		frame := &pb.SubmitRequest{}
-		err := protodelim.UnmarshalOptions{MaxSize: api.MaxFrameBytes}.UnmarshalFrom(body, frame)
+		frameBytes, err := peekFrameSize(body)
+		if err == nil {
+			if err := admit(frameBytes); err != nil {
+				return err
+			}
+			err = protodelim.UnmarshalOptions{MaxSize: api.MaxFrameBytes}.UnmarshalFrom(body, frame)
+		}
 		if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError {
 			return err
 		}

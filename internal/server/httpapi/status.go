@@ -67,13 +67,18 @@ func getReference(run *pb.Run) api.RunReference {
 
 // getStatus reads the progress after run was read, so a completed run lacks steps only after a rollback.
 func (handler *handler) getStatus(ctx context.Context, run *pb.Run) (*api.RunStatus, error) {
-	return handler.getStatusWith(ctx, run, func() *pb.Activity { return handler.getActivity(ctx, 0) })
+	return handler.getStatusWith(ctx, run, sync.OnceValue(func() *pb.Activity { return handler.getActivity(ctx, 0) }))
 }
 
 // getStatusWith calls getClusterActivity if the run has ended, since the coordinator then knows nothing of it.
 func (handler *handler) getStatusWith(
 	ctx context.Context, run *pb.Run, getClusterActivity func() *pb.Activity,
 ) (*api.RunStatus, error) {
+	getActivity := getClusterActivity
+	if uid := run.GetUid(); run.IsActive() {
+		getActivity = sync.OnceValue(func() *pb.Activity { return handler.getActivity(ctx, uid) })
+	}
+	go getActivity() // It waits for the coordinator's loop while the shards are read.
 	progress, inconsistency, err := handler.Cluster.GetCheckedProgress(ctx, run)
 	if err != nil {
 		return nil, err
@@ -92,14 +97,10 @@ func (handler *handler) getStatusWith(
 	}
 	isPauseDue := inconsistency != nil && run.GetState() != pb.RunState_RUN_STATE_PAUSED &&
 		run.GetState() != pb.RunState_RUN_STATE_CANCELED
+	activity := getActivity()
 	if isPauseDue || run.HasLostCompletion(progress) {
 		run = handler.requestHistoryCheck(ctx, run)
-	}
-	var activity *pb.Activity
-	if run.IsActive() {
 		activity = handler.getActivity(ctx, run.GetUid())
-	} else {
-		activity = getClusterActivity()
 	}
 	result := buildStatus(run, progress, inconsistency, activity)
 	result.ArchivedStep = handler.Archive.GetArchivedStep(run, result.MinStep)
