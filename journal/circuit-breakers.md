@@ -105,6 +105,20 @@ The aim was two thirds of the code, and it was missed. The files of attribution,
 2,960 lines, and had about 2,900 with skipping and the saved replay, before about 200 for slow workers and later fixes. `refusals.go`, `ban.go`, `firstattempts.go` and `routefailures.go` are gone.
 About 1,000 lines for hung calls, slow endpoints, worker pools and isolation were not redesigned.
 
+We then guessed that the breakers had made some of that inference redundant, and disabled 23 rules one at a time. The tests of `dispatch` fail without 21 of them:
+
+| Rules | Failing tests, for each rule |
+| --- | --- |
+| Isolation of a run; its confirmation by the rate; hiding a run's failures from the controller | 2; 1; 2 |
+| Repeats for a stalled endpoint; for a stalled worker; their trial; other runs' calls on that worker; the shifted rotation; preemption | 2; 3; 1; 1; 3; 4 |
+| Unresponsive endpoints; the warm-up of a new one; the exemption of a loopback one | 3; 1; 2 |
+| Suspension of a worker that fails alone; at all endpoints; after a lost path; its early end | 3; 1; 1; 2 |
+| Untried URLs; probes with new steps; the bound on explained failures; a shared `Retry-After`; a quota's long one | 2; 4; 2; 3; 2 |
+
+Three of the counts include an expected failure that then passes. The other two rules, `HasAnsweredRoute` and `AcceptsNoCall`, have about 20 lines, and stayed because only
+that package was tested. So the 3,120 lines cannot reach 2,000 by deletion. A breaker reacts to failures, and hangs, slowness and a limit on one key show none in time.
+Less code needs fewer promises about those, or a new design for them.
+
 ## Replays that prove nothing
 
 A step whose replays a gateway cached or refused was retried forever. Its test had never shown that, since its second fault replaced the first.

@@ -79,10 +79,11 @@ The misses were then 48, 55, 140, 10 and 6, but two backends had 65 and 220 fail
 had counted as spanning an outage, so the mean latency was 0 and the best rate infinite or NaN. With that fixed, all three have under 0.1, and the second backend
 above recovers in 33 units. The sweep was not repeated.
 
-**Open:** seed 3,000,266 had 55% of its rate beside a broken run instead of over 100%, which was not traced.
+Seed 3,000,266 had 55% of its rate beside a broken run. It has 222% on a later commit, and 239% in the previous release, so its rate alone is the outlier.
 
 **Open:** seed 3,000,885 has 37% of the rate while 62% of its calls fail at random, where the previous release had 95%. The experiment hands over to the
-throttle below 60%, which a sample of about 50 calls shows by chance. A margin of three standard errors gave 61%, but was tried on no other seed.
+throttle below 60%, which a sample of about 50 calls shows by chance. A margin of three standard errors gave 61%. On the 42 backends with 35% or more random failures,
+it lowered the mean share from 1.004 to 1.002 and raised the failures for each call from 0.029 to 0.033, so it was rejected. The previous release has 1.013 and 0.024 on those.
 
 ## A thousand runs at one URL
 
