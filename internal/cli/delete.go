@@ -97,7 +97,9 @@ func deleteAndWait(
 func waitForDeletion(ctx context.Context, cluster *client.Client, id string) (problem string, err error) {
 	err = pollUntilDone(ctx, func() (bool, error) {
 		deletion, err := cluster.GetDeletion(ctx, id)
-		if err != nil {
+		if client.HasCode(err, api.CodeNotFound) { // Another group has taken the id.
+			return true, nil
+		} else if err != nil {
 			return false, err
 		}
 		problem = deletion.Problem

@@ -48,6 +48,8 @@ func (handler *handler) serveDeletion(writer http.ResponseWriter, request *http.
 	deletion := api.Deletion{IsPending: err == nil && run.IsVisibleToGroup(getCallerGroup(request.Context()))}
 	if deletion.IsPending {
 		deletion.Problem = handler.Archive.DescribeDeletionProblem(run)
+	} else if _, isForeign, err := handler.getVisibleRun(request.Context(), request.PathValue("run")); isForeign {
+		return err
 	}
 	return writeJSON(writer, deletion)
 }
