@@ -71,7 +71,9 @@ In the last row the loop took about 30 µs a step:
 
 Pausing 500 runs, 100 submissions a second, a failover and 10,000 stored runs were not measured at that load.
 
-## Several loops are needed
+## Several loops seemed to be needed
+
+[Rounds](rounds.md) later reached the rate with one loop, and replaced the deferred visits. This was the plan before that.
 
 50,000 calls/s at 60% of a core allow 12 µs a step. The deferred visits can remove at most about 4 of the 30. Moving the feeds and scoreboards to other goroutines would
 remove about 8 more, and would add a queue to each dependent step. Reports, starts and outboxes alone take 14 µs, and they need the shared state. So that move was not built.

@@ -30,3 +30,34 @@ a slower network, so no promise depends on it. Every other event is handled at o
 | Inputs, and the sessions' outboxes | Several cores |
 
 This replaces the deferred visits of runs with long queues.
+
+## What the real profiles added
+
+| Finding | Change |
+| --- | --- |
+| 43% of the records overtook their report, and each then caused a cancel message and two visits of its run. | The cancel waits for three report intervals. `BenchmarkStudio` now sends none. |
+| Garbage collection took 21 of the coordinator's 188 µs a step. | The server raises its garbage to eight times the scanned bytes, within 300% and an eighth of its memory. |
+| Two copies of `BenchmarkStudio` on a loaded machine took 34.7 and 25.8 s of CPU time, the second with huge pages. | The server requests them for a heap with 128 MiB to scan. |
+| The overload limit took the wait for a round's end for a backlog, and the rate dipped every 6 s. | It ignores one round interval. |
+| Each new session caused a full pass and a save of every ledger, so lost sessions prolonged the overload that ended them. | Both are spaced by their cost. |
+| After a failover, each worker started a goroutine for each run that it had served, and learned of the new leader up to 3.5 s late. | One goroutine |
+| The new leader spent 2.4 s of a core on collapsing its growing heap into huge pages. | Each collapse is followed by a pause. |
+| The lowest of 1,000 unsettled latencies set the report interval, which was 0.06 s after a failover. | Their mean |
+| After a failover, a town of 20,000 agents got a thousandth of the value budgets. | Shares by agents |
+
+**Wrong guesses.** The earlier benchmark, whose agents stand still in a row and call one endpoint, cost a third of a real step, so prefetching seemed useless. It had also been tried only
+within one message of 2.6 reports, which leaves nothing to overlap. And a loop that is 95% busy need not be computing: in one run it had 58% of a core, and waited for one otherwise.
+
+## Results
+
+Three 8-core servers with 3 shards, 4,000 workers of 13 slots, and 1,000 uneven runs in 50 groups. Each row is one run of `test/sweep`, with unchecked records. The machines' tunnels take
+about 1.5 cores of each server.
+
+| Build | Steps/s | Loop busy | CPU time of the three servers, µs a step |
+| --- | --- | --- | --- |
+| Before, with a fixed `calls_per_endpoint` | 22,998 | 95% | 188, 133, 134 |
+| Rounds, with that limit. One machine of workers had 17% to 30% steal. | 33,997 | 93% | 145, 119, 102 |
+| The same with huge pages and `GOGC=300` | 46,388 | 95% | 97, 88, 71 |
+| With both built in, default limits, cheaper compactions, 10,000 stored runs, a burst of submissions and 500 pauses | 50,574 | 68% | 80, 78, 73 |
+
+Huge pages and the garbage limit were not measured apart on the cluster.
