@@ -20,6 +20,9 @@ const (
 	minBatchingCallsPerSecond = 10_000
 	minBatchingWorkerCount    = 512
 	minBatchingSlotsPerWorker = 4
+	// Many runs saturate the coordinator at about this rate unless reports are collected, so short queues then gain
+	// nothing from prompt reports.
+	maxUncollectedCallsPerSecond = 25_000
 	// The fastest calls end first, so a new run's mean latency is too low until it has this many for each running call.
 	minLatencySamplesPerCall = 4
 	// Among hundreds of runs, the lowest mean of fewer calls would be far too low.
@@ -76,6 +79,9 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 	}
 	// If an overload has lowered the rate, a message for each report would lower it further.
 	isLoadLow := int(callsPerSecond) < policy.MinCallsPerSecond && cluster.StartRateLimit == 0
+	if len(runs) >= minManyRunCount && callsPerSecond >= maxUncollectedCallsPerSecond {
+		minReadyCount = 0
+	}
 	// Among many runs, a few find a prefix cache by chance.
 	if readyCount < minReadyCount || isLoadLow || cachedCount*minManyRunCount > len(runs) {
 		return 0

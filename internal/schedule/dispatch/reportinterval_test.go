@@ -173,6 +173,18 @@ func TestReportInterval_UsesTheMeanOfManyRunsUntilALatencyHasSettled(t *testing.
 	require.InEpsilon(t, sweepLatency/reportIntervalsPerLatency, sweep.selectReportInterval(), 0.1)
 }
 
+func TestReportInterval_NeedsNoQueueAtARateThatWouldSaturateTheCoordinator(t *testing.T) {
+	for latency, isCollected := range map[time.Duration]bool{sweepLatency: false, sweepLatency / 2: true} {
+		fixture := newFixture(t, slices.Repeat([]int32{minBatchingSlotsPerWorker}, minBatchingWorkerCount)...)
+		runs := fixture.addRuns(minManyRunCount, sweepSlotCount/minManyRunCount, &pb.Model{})
+		require.Len(t, fixture.takeStarts(0), sweepSlotCount)
+		for _, run := range runs {
+			run.speculation.meanLatency.AddSample(float64(latency), latencyWindow)
+		}
+		require.Equal(t, isCollected, fixture.selectReportInterval() > 0)
+	}
+}
+
 func TestTasksOfASmallRunWithAHigherPriorityOvertakeTheWaitingOnes(t *testing.T) {
 	for agentCount, isUrgent := range map[int32]bool{20: true, sweepSlotCount / 2: false} {
 		sweep := newManyRunFixture(t)
