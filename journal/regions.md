@@ -77,3 +77,13 @@ Regions that outlive their coordinator would shorten the second. They would need
 ## Do regions stay?
 
 Every change of the readiness rule must be repeated in them, so they stay only if they gain 1.5x for a million agents. They run on other servers, so only separate machines can tell.
+
+**They stay.** Commit 2ddd182c ran with and without them on twelve 8-core servers with 12 shards, and seven machines of two workers with 1,536 slots each. The status was read every 10 s,
+and no record was checked.
+
+| Scenario | With regions | Without |
+| --- | --- | --- |
+| `million-daily.yaml`, one run each: the first 92 million steps, mostly of the night | 61 s | 143 s |
+| `million.yaml`: million calls in the first 30 s | 3.8, 5.4 | 3.8 |
+
+So they gain 2.3x with idle steps, and nothing that these runs can show for calls. The release 14321e1b made 4.5 million of those calls on the same machines.
