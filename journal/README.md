@@ -5,7 +5,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 
 ## Scheduling
 
-- [readiness-rule](readiness-rule.md): when a step may start, with proofs of safety and progress.
+- [readiness-rule](readiness-rule.md): when a step may start, its sources and its tests.
 - [scoreboard](scoreboard.md): the spatial index that applies the rule, and its cost per step.
 - [births](births.md): reusable indexes, and records that name agents by id.
 - [guessed-inboxes](guessed-inboxes.md): messages in the next step, without lockstep.

@@ -17,75 +17,11 @@ few agents near it. We need a rule that starts a step as soon as its lockstep in
 Unlike an instruction, a step does not name its operands. They are the agents that turn out to be near, so the rule has
 to wait for every agent that *could* be.
 
-## The rule
+The rule and its proofs are in the [internals](../docs/internals/readiness.md).
 
-Let `p(A, t)` be A's position at step t, `d` the metric, R the radius and v the maximum speed. Let A have clock t. A
-*laggard* is an agent B with clock c < t, and its *distance bound* is
+## Choices for remote effects
 
-    a(B) = d(p(A, t), p(B, c)) - (t - c) * v
-
-A's *known neighbors* are the agents with a clock of at least t that were within R at t. The *cutoff* is R or, under
-`max_neighbors: k` with at least k known neighbors, the distance of the k-th nearest. A is **ready** for step t + 1 when
-
-1. `t + 1 - lowest clock <= max_skew`, and
-2. `a(B) > cutoff` for every laggard B.
-
-## Proofs
-
-**Lemma.** `a(B)` never decreases as B advances, and `d(p(A, t), p(B, t)) >= a(B)`.
-One step moves B by at most v, because a longer move is an invalid response and is never saved. Both metrics obey the
-triangle inequality, so the distance falls by at most v while the subtracted term falls by exactly v. At c = t the
-bound is the true distance.
-
-**Safety.** *A ready agent's known neighbors, cut to the k nearest, are its lockstep neighbors.* By the lemma, every
-laggard will be strictly farther than the cutoff at step t. If the cutoff is R, the laggard is out of sight. Otherwise k
-known agents are strictly nearer, so no tie-break can admit it. By induction on t, every saved state was computed from
-the lockstep input, whatever the order of completion.
-
-**Readiness is stable.** The lowest clock and all distance bounds only rise, and the cutoff only falls. A released step
-never has to be withdrawn. A stale view shows lower clocks, so it blocks more and never less.
-
-**No deadlock.** An agent at the lowest clock has no laggard, and `1 <= max_skew`, so it is ready unless it has finished.
-Every wait points to a strictly lower clock, so waits form no cycle. The dispatcher serves the lowest step first, or the oldest
-[block of steps](temporal-blocking.md), and each has finitely many calls, so none starves. If calls end, the lowest clock rises.
-
-**Waiting for one blocker loses nothing.** Without `max_neighbors`, whether B blocks A depends only on A and B, so A need
-not be checked again until B advances. With it, a third agent's arrival can lower the cutoff. A therefore waits for the
-laggard B with the least distance bound. By the lemma every later arrival is at least `a(B)` away, so the cutoff stays at or
-above `a(B)`, and B keeps blocking until it advances. Any laggard with `a(B) <= 0` serves equally, since no cutoff is negative.
-
-**Exact arithmetic.** The test `sqrt(D) <= sqrt(K) + m` is `D - K - m^2 <= 0` or `(D - K - m^2)^2 <= 4 m^2 K`. Squared
-distances are below 2^61, and a margin m of 2^31 or more decides the test at once, so both products fit in 128 bits.
-
-## Rooms, follows and lookahead
-
-With lookahead L, condition 1 uses `min(max_skew, L)` and the lowest *saved* clock, for idle steps too. Known neighbors
-count toward the cutoff only if they were in A's room at t, while condition 2 covers laggards in every room. And
-
-3. every agent that A's state at t follows has a clock of at least t.
-
-**Rooms.** A laggard's next response can name any room, so its present room proves nothing. An agent in another room
-displaces nobody, so it cannot lower the cutoff. The safety proof then holds as it stands. A sleeper that ignores
-neighbors is derived up to the skew limit or its next message, and so is no laggard. One under `wake: change` may wake.
-
-**Follows.** The followed states are known by condition 3, which is stable and again waits only for lower clocks. They
-are added after the cut to k, so a followed agent counts toward the cutoff exactly if it would without `follows`.
-
-**Messages and totals.** Step t + 1 reads records up to t + 1 - L, all saved by condition 1. A message due at step d
-makes d a call, unless d is in a period that never wakes, which ends in a call anyway. So waking needs only one bit
-for each agent and pending step, and no message that was due by the lowest saved clock.
-
-**Travel.** A *fast move* exceeds v, and breaks the lemma. One at step u <= t was declared by step u + 1 - L, which is
-saved by condition 1. Its period never wakes, so it depends on nothing. The scoreboard derives every agent with a fast
-move ahead before it checks any other. No laggard then has a fast move up to t, and the lemma holds for the rest of its
-way. We considered indexing the future positions instead, but deriving them is that index.
-
-| What else assumed v | With fast moves |
-| --- | --- |
-| The cut check | It derives the travelers first, or it would miss a lost call after an arrival. |
-| Discarding past states | An agent keeps them until its last fast move is below the lowest saved clock. A load discards none above an underived traveler. |
-| Index entries that cover several steps | None spans a fast move. |
-| A region's halo | A traveler is in every region, each of which derives it. So is every followed agent. |
+For fast moves we considered indexing the future positions, but deriving them is that index.
 
 **The states that a follower needs.** A laggard can begin to follow an agent that is 64 steps ahead and has discarded
 its earlier states. Only the last option was built.

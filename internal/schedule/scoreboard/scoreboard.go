@@ -12,7 +12,7 @@
 // any room blocks. So does one that A follows, at any distance (follows.go). Lookahead
 // and MessageDelay (guesses.go)
 // lower MaxSkew, so that messages (messages.go) and moves above MaxSpeed (travel.go)
-// are known in time. Agents may be born and removed (population.go). journal/readiness-rule.md has the proofs.
+// are known in time. Agents may be born and removed (population.go). docs/internals/readiness.md has the proofs.
 //
 // Advance only records a step. DrainReady then updates the index (index.go) and checks
 // the affected agents (check.go), both in tiles that can run in parallel (tile.go).
