@@ -58,7 +58,7 @@ type window struct {
 	baseSeconds, baseConcurrency float64
 	// probeSeconds is the lowest latency in the current probe of a batchLimit, or 0.
 	probeSeconds float64
-	// isMeasured is set after the first round, and isSaturated from a cut until one fails.
+	// isMeasured is set after the first round, and isSaturated from a cut until one fails or the queue is gone.
 	isMeasured, isSaturated, hasQueue bool
 	eventTime, successTime            time.Duration
 	// The latest outage ended at outageEndTime, after outageCount successes.
@@ -317,9 +317,12 @@ func (window *window) measureQueue(timeout time.Duration) {
 	}
 	window.hasQueue = isTypical && waitSeconds > 2*window.baseSeconds
 	window.queueTargetSeconds = max(negligibleSeconds, maxGain*(latency-waitSeconds))
+	hasNoWait := isTypical && maxGain*waitSeconds < window.baseSeconds && 2*latency < convertToSeconds(timeout)
+	if hasNoWait && current.fullCount == 0 { // The queue is gone without the window's help.
+		window.isSaturated = false
+	}
 	// If many more calls have not slowed the fastest, the latency needs no cut to prove it.
-	if isTypical && maxGain*waitSeconds < window.baseSeconds && current.getConcurrency() > 2*window.baseConcurrency &&
-		2*latency < convertToSeconds(timeout) {
+	if hasNoWait && current.getConcurrency() > 2*window.baseConcurrency {
 		window.provenSeconds, window.isSaturated = latency, false
 		window.proofRoundCount = max(2, window.proofRoundCount)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -108,4 +109,23 @@ func TestADelayOutsideTheEndpointIsNoQueue(t *testing.T) {
 		require.False(t, limits.HasQueue)
 		require.Greater(t, min(limits.MaxRunningCount, limits.SaturatingCount), float64(slotCount))
 	}
+}
+
+func TestAnEndpointIsNoLongerSaturatedOnceItsQueueIsGone(t *testing.T) {
+	const slotCount = 2000
+	service := newService(slotCount)
+	var freeTime time.Duration
+	serveAtRate := func(callsPerSecond, scale float64, duration time.Duration) Limits {
+		service.respond = func(started *call) (time.Duration, *pb.CallReport) {
+			latency, report := respondInASecond(started)
+			freeTime = max(freeTime, service.now) + numeric.ConvertSeconds(1/callsPerSecond)
+			return freeTime - service.now + numeric.ConvertSeconds(scale*latency.Seconds()), report
+		}
+		service.serveCalls(duration)
+		return service.controller.GetLimits()
+	}
+	serveAtRate(1e6, 0.6, 10*time.Second) // The lowest latency is then measured among all calls.
+	serveAtRate(1e6, 0.3, 10*time.Second)
+	require.Less(t, serveAtRate(500, 0.3, 20*time.Second).SaturatingCount, float64(slotCount))
+	require.Greater(t, serveAtRate(1e6, 0.3, 5*time.Second).SaturatingCount, float64(slotCount))
 }

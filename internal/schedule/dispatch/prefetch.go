@@ -81,7 +81,10 @@ func (dispatcher *Dispatcher) allowsPrefetch() bool {
 // canPrefetch is false if a limit depends on when calls start. Budgets
 // do not, because they count a task from its assignment.
 func (run *Run) canPrefetch() bool {
-	if run.dispatcher.statistics.ReportInterval > 0 || run.dispatcher.shares.prefetchesShortQueues {
+	if run.dispatcher.statistics.ReportInterval > 0 {
+		return !run.needsTimedStarts()
+	}
+	if run.dispatcher.shares.prefetchesShortQueues {
 		return run.allowsUntimedStarts()
 	}
 	cluster := &run.dispatcher.statistics
@@ -96,8 +99,10 @@ func (run *Run) canPrefetch() bool {
 	return run.ready.Len()*max(1, run.dispatcher.shares.runCount) >= minReadyCount && run.allowsUntimedStarts()
 }
 
+func (run *Run) needsTimedStarts() bool { return run.limiter.HasLimit() || run.bypass.needsFreeSlots }
+
 func (run *Run) allowsUntimedStarts() bool {
-	return !run.limiter.HasLimit() && !run.routes.HasSaturatedRoute() && !run.bypass.needsFreeSlots
+	return !run.needsTimedStarts() && !run.routes.HasSaturatedRoute()
 }
 
 // startWaitingCall mirrors what a worker did when a running call ended, so that ages exclude the wait.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"outstep/internal/schedule/routing"
 )
 
 // With thousands of small workers, the servers spend most of their time on packets: a task, a report and their TCP
@@ -101,10 +99,20 @@ func (run *Run) hasSettledLatency() bool {
 func (run *Run) toleratesWaiting(minReadyCount int) bool {
 	// A call that starts or is saved late delays no other once every remaining step is released.
 	isLastRound := run.getRemainingStepCount() <= int64(run.ready.Len()+run.countCallsInFlight())
-	// A waiting task counts toward its endpoint's limit.
-	isLimited := func(route routing.Route) bool {
-		return route.GetLimits().MaxAssignedCount <= float64(route.CallCount)
+	return (run.ready.Len() >= minReadyCount || isLastRound) && !run.needsTimedStarts() && !run.hasLimitingRoute()
+}
+
+// hasLimitingRoute reports whether an endpoint needs free slots, since a waiting task counts toward its limit. One on
+// loopback has those of its machine anyway, so a few slow machines end the collection for no other.
+func (run *Run) hasLimitingRoute() bool {
+	limitedCount := 0
+	for _, route := range run.routes.List() {
+		if route.IsSaturated() || route.GetLimits().MaxAssignedCount <= float64(route.CallCount) {
+			if !route.IsLoopback() {
+				return true
+			}
+			limitedCount++
+		}
 	}
-	return (run.ready.Len() >= minReadyCount || isLastRound) && run.allowsUntimedStarts() &&
-		!slices.ContainsFunc(run.routes.List(), isLimited)
+	return 2*limitedCount > len(run.routes.List())
 }

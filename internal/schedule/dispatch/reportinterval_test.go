@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/admission"
 	"outstep/internal/schedule/numeric"
 	"outstep/internal/world"
 )
@@ -205,5 +207,25 @@ func TestTasksOfASmallRunWithAHigherPriorityOvertakeTheWaitingOnes(t *testing.T)
 		require.Equal(t, added.uid, next.Run)
 		require.Equal(t, isUrgent, next.IsUrgent)
 		require.Equal(t, isUrgent, sweep.workers[next.Worker].waiting[0].id == next.Call)
+	}
+}
+
+func TestReportInterval_EndsForLimitedLoopbackEndpointsOnlyIfMostAre(t *testing.T) {
+	const machineCount = 4
+	sweep := &sweepFixture{fixture: newFixture(t)}
+	for id := range minBatchingWorkerCount {
+		sweep.AddWorker(sweep.now,
+			&pb.Announcement{WorkerId: uint64(id), SlotCount: 4, Machine: fmt.Sprint(id % machineCount)})
+	}
+	model := &pb.Model{Urls: []string{"http://localhost:1"}}
+	run := sweep.addRuns(minManyRunCount, 3*sweepSlotCount/minManyRunCount, model)[0]
+	setWindows(run, 1e6)
+	sweep.unreported = sweep.takeStarts(0)
+	for range 3 {
+		sweep.finishRunningCalls(sweepLatency)
+	}
+	for index, route := range run.routes.List() {
+		route.UpdateController(func(controller admission.Controller) { controller.(*admission.Adaptive).SetWindow(8) })
+		require.Equal(t, index < machineCount/2, sweep.selectReportInterval() > 0, index)
 	}
 }
