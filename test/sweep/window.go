@@ -203,6 +203,14 @@ func (sweep *sweep) printRunRates(prefix string, before, after []runSample) (tot
 	totalRate = sumRates(before, after)
 	log.Printf("%s: %.0f steps/s; runs %s of the mean, groups %s for each unit of weight",
 		prefix, totalRate, describeSpread(rates), describeSpread(groupRates))
+	slowestIndex, runningCount, readyCount := slices.Index(groupRates, slices.Min(groupRates)), 0, 0
+	for index := slowestIndex; index < len(after); index += len(groupRates) {
+		if activity := after[index].Activity; activity != nil {
+			runningCount, readyCount = runningCount+activity.RunningCallCount, readyCount+activity.ReadyStepCount
+		}
+	}
+	log.Printf("%s: the slowest group is %s, with %d running calls and %d ready steps",
+		prefix, formatGroupName(slowestIndex), runningCount, readyCount)
 	return totalRate, nil
 }
 
