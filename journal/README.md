@@ -17,6 +17,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [coordinator-cost](coordinator-cost.md): the CPU time of a call with 1,000,000 agents, and work that paused other runs.
 - [many-active-runs](many-active-runs.md): making the cost of a call independent of the number of runs and workers.
 - [rounds](rounds.md): one scheduling loop for 1,000 runs, which works in rounds on several cores.
+- [studio](studio.md): admission, the overload limit, commands and failovers with 1,000 runs on 4,000 workers.
 - [groups](groups.md): weights, priorities and budgets that several runs share.
 - [sharding](sharding.md): why storage is sharded by id order, and scheduling is divided into tiles on one server.
 - [regions](regions.md): scheduling a large run on several servers.

@@ -10,8 +10,10 @@ Bursts, which keep a run's data in the CPU caches, add half a burst to each grou
 would be an error of 25%, so a burst is at most a sixteenth of its group's calls, and ends once a higher priority is ready. In virtual time, groups of 2, 30 and
 10 runs with weights 3, 0.5 and 1 get their shares within 5%.
 
-While workers [collect their reports](collected-reports.md), an urgent run's tasks wait at their workers like the others, by estimate for half a latency. Ending that
-mode for one urgent run would cost the cluster a large part of its rate, so it stays. A worker that started urgent tasks first would remove the wait.
+While workers [collect their reports](collected-reports.md), every task waits at its worker for about half a latency. Ending that mode for one urgent run would cost
+the cluster half its rate. Workers without waiting tasks would not help either: their slots would go to the least loaded group, which is the urgent run's one time in 50.
+So an urgent task overtakes the waiting tasks of other runs. That changes no share, and applies to at most an eighth of the slots. Before that change, a run of 100 agents and
+10 steps took 1.25 times its 29.0 s alone, in one [studio](studio.md) run.
 
 ## Budgets
 
@@ -30,3 +32,6 @@ Other totals are in the shards, and the coordinator does not follow an ended run
 in the roster. The same roster lists the run's UID, so a successor that finds the entry again does not count it twice.
 
 A run that an earlier release completed has no such totals, and counts only its calls. The audit of completed runs could fill them in.
+
+A rerun used to count against its group without being limited. It now reserves from what the group's runs have neither spent nor reserved, and counts from the moment of its
+proposal. So a running group can refuse a rerun that its budget would cover, while the runs hold their reservations.

@@ -39,4 +39,8 @@ started, and a run without faults must repeat no call.
 With a round trip of 150 ms and calls of a second, a worker of 64 slots was 86.7% busy as soon as a second run started. Several runs now prefetch if the
 mean round trip is at least 50 ms and 2% of a run's latency, and only while each has eight ready steps for each slot of its equal share. No slot becomes free
 for a run that takes no waiting task, so one short queue ends it for all. From 4%, a worker holds a task for every second slot. In virtual time,
-that worker is then 100.0% busy with one run or three (`TestDistantWorker…`). It was not measured on real processes.
+that worker is then 100.0% busy with one run or three (`TestDistantWorker…`).
+
+On real processes, behind a proxy that delays only the workers, 4 x 64 slots were 99.9% busy with three runs of 2,000 agents, but 85.5% with three of 300 or twenty of 50.
+A task on a large worker waits for about half a latency whatever the tail, so workers of 16 or more slots now prefetch while the sum of the queues exceeds the slots. The tasks of
+a run that is too small for its share [overtake the others](groups.md). Both cases were then 99.9% busy, in one window of 40 s each. Smaller workers still need the long queues.
