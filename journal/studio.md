@@ -17,6 +17,7 @@ that prompted the search came from caches found by chance, and 70f680c4 had alre
 
 The last row is inferred. At time scale 0.33, one run made 25,000 to 38,000 calls/s for 40 s and then 71,000. Meanwhile the demanded slots equaled the busy ones, which only a saturated endpoint causes. A unit
 test shows the state, but the cluster's controllers were not recorded. With the first three changes, 132 random backends had exactly the same scores.
+The fourth, without its minimum of 32 calls, changed one count among 264 backends: seed 3000034 fell from 85.8% to 84.7%. The minimum restores that seed.
 
 ## The overload limit undershot
 
@@ -52,3 +53,7 @@ The price is a longer delay with slow calls. The model is not kept; `TestStartLi
 - **A barrier returns all waiting tasks of a worker,** also those of other runs. Pausing 500 runs, 64 at a time, halved the cluster's rate for 6 s. A barrier could name its runs.
 - **One run with a rate or concurrency limit ends the collection of reports** for the whole cluster, since it needs free slots. By the earlier measurements, that halves the highest rate.
 - **Under 2.5 times the load,** four minutes averaged 71,000 calls/s, with 43,000 to 85,000 in any 10 s. The 32 sessions that timed out were all on one worker machine that was 85% busy, and 385 of 21 million calls were repeated.
+
+## 64,000 agents in 256 runs
+
+With the [earlier method](many-active-runs.md) and windows of 8 s, 256 runs made 93,447, 93,793 and 90,670 steps/s, and one run 99,307, 115,914 and 111,442. Those are 94%, 81% and 81%. One run left the loop a quarter idle.

@@ -318,7 +318,8 @@ func (window *window) measureQueue(timeout time.Duration) {
 	window.hasQueue = isTypical && waitSeconds > 2*window.baseSeconds
 	window.queueTargetSeconds = max(negligibleSeconds, maxGain*(latency-waitSeconds))
 	hasNoWait := isTypical && maxGain*waitSeconds < window.baseSeconds && 2*latency < convertToSeconds(timeout)
-	if hasNoWait && current.fullCount == 0 { // The queue is gone without the window's help.
+	// The queue is gone without the window's help. Few calls may only be held back by a batchLimit.
+	if hasNoWait && current.fullCount == 0 && current.getConcurrency() > InitialWindow {
 		window.isSaturated = false
 	}
 	// If many more calls have not slowed the fastest, the latency needs no cut to prove it.
