@@ -108,3 +108,23 @@ a blob file. The test failed in 5 of 24 repetitions, and in none of 24 after the
 
 One membership case pauses saving for the 1.5 s of a rollback check, against a limit of 2 s. It measured 2.004 and 1.877 s in the matrix, and 1.68 and
 1.71 s by itself. It now runs by itself, with the same limit, seed and workload. A shorter wait after the check would be the real remedy.
+
+## The tail of the first part
+
+| Change | Effect |
+| --- | --- |
+| The kinds of seeds overlap, and the race detector's seeds are a step of their own. | The race detector's virtual-time steps ended after 998 s instead of 1,187 s. |
+| Under the race detector, at most two clusters of each shape stay free. Each idle one took a third of a core. | That step took 8,792 CPU-seconds instead of 9,552, with more tests. |
+| `make simulate` has a thread for each core. | With 17 threads it ended last, after 1,286 s, and used 11 cores for its last five minutes. |
+
+The first two rows compare single runs of different commits.
+
+**Rare events.** Only 2 of the 200 seeds with inputs reached "reopening after a rollback". Any change of the product draws the seeds anew, so about one
+commit in seven would fail for that alone. A kind that lacks an event now runs further seeds, up to 400, and prints a `NOTICE`.
+
+**What stands in the way of 25 minutes.** The steps sum to over 62,000 CPU-seconds, which is 32 minutes of 32 cores, and the matrix has more than half. In a profile of
+five `kill_leader` cases, the product had 82%. System calls took 35% of all samples, and the Go runtime's monitor thread 11%, nearly all in its short sleeps. A larger
+timer slack should remove the latter, but would change the timing of every case, so we did not try it.
+
+**The rollback check.** In `idle_random_overlapping_with_hung_disks`, the pause was 1.80 s under heavy load: the check's 1.5 s, the election, and 0.26 s until the run was loaded.
+Ending the check once an erased peer has answered would bring back [a lost step](bugs/empty-peer-ended-the-rollback-check.md), so the case still runs by itself.

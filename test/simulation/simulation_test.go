@@ -124,28 +124,45 @@ func TestSeedsWithRemoteEffects(t *testing.T) {
 // seedSemaphore limits the running seeds of all kinds. Kinds overlap, so that no core waits for the last seed of one.
 var seedSemaphore = make(chan struct{}, runtime.GOMAXPROCS(0))
 
-// runCoveringSeeds is runSeeds, but with long tests it adds seeds until all of faults and expectedEvents are reached.
+// runSeeds requires coverage of faults and expectedEvents from 200 seeds on.
+func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEvents []string) {
+	if counts := countEvents(t, first, seedCount); seedCount >= 200 {
+		requireCoverage(t, first, seedCount, counts, faults, expectedEvents)
+	}
+}
+
+// runCoveringSeeds is runSeeds, but long tests require coverage unless a few seeds are being reproduced.
 func runCoveringSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEvents []string) {
 	t.Parallel()
+	if counts := countEvents(t, first, seedCount); seedCount >= 200 || seedCount >= 10 && !isQuick() {
+		requireCoverage(t, first, seedCount, counts, faults, expectedEvents)
+	}
+}
+
+// requireCoverage runs further seeds until each of faults and expectedEvents has occurred. Some occur in 1% of the
+// seeds, and any change of the product draws those anew.
+func requireCoverage(
+	t *testing.T, first, seedCount uint64, counts map[string]int, faults []fault, expectedEvents []string,
+) {
 	const batchSize, maxSeedCount = 10, 400
-	missing, counts := slices.Clone(expectedEvents), runSeeds(t, first, seedCount, faults, expectedEvents)
+	missing := slices.Clone(expectedEvents)
 	for _, fault := range faults {
 		missing = append(missing, fault.name)
 	}
-	// A single seed is being reproduced.
-	for ; seedCount >= batchSize && longtest.IsEnabled() && !testing.Short() && !t.Failed(); seedCount += batchSize {
+	for ; !t.Failed(); seedCount += batchSize {
 		if missing = slices.DeleteFunc(missing, func(name string) bool { return counts[name] > 0 }); len(missing) == 0 {
 			return
 		}
 		require.Less(t, seedCount, uint64(maxSeedCount), "no seed reached %q", missing)
-		counts = runSeeds(t, first+seedCount, batchSize, nil, nil)
+		fmt.Printf("NOTICE: %s: none of %d seeds reached %q\n", t.Name(), seedCount, missing)
+		counts = countEvents(t, first+seedCount, batchSize)
 	}
 }
 
-// runSeeds requires that 200 or more seeds reach all of faults and expectedEvents. It returns the counts of events.
-func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEvents []string) map[string]int {
+// countEvents runs and checks the seeds.
+func countEvents(t *testing.T, first, seedCount uint64) map[string]int {
 	var mutex sync.Mutex
-	counts, seedCounts := map[string]int{}, map[string]int{}
+	counts := map[string]int{}
 	var group sync.WaitGroup
 	for seed := first; seed < first+seedCount && (*keepGoing || !t.Failed()); seed++ {
 		seedSemaphore <- struct{}{}
@@ -159,30 +176,12 @@ func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEve
 			defer mutex.Unlock()
 			for name, count := range result.Counts {
 				counts[name] += count
-				seedCounts[name] += min(count, 1)
 			}
 		})
 	}
 	group.Wait()
 	t.Logf("%d seeds from %d: %v", seedCount, first, counts)
-	if seedCount >= 200 && !t.Failed() {
-		for _, name := range expectedEvents {
-			require.Positive(t, counts[name], "no seed reached the event %q", name)
-			reportRareEvent(t, name, seedCounts[name])
-		}
-		for _, fault := range faults {
-			require.Positive(t, counts[fault.name], "no seed injected the fault %q", fault.name)
-			reportRareEvent(t, fault.name, seedCounts[fault.name])
-		}
-	}
 	return counts
-}
-
-// reportRareEvent names a required event that no seed may reach after the next change of the product.
-func reportRareEvent(t *testing.T, name string, seedCount int) {
-	if seedCount < 6 {
-		fmt.Printf("NOTICE: %s: only %d seeds reached %q\n", t.Name(), seedCount, name)
-	}
 }
 
 func TestSeedsWithAPrefixCache(t *testing.T) {
