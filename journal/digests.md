@@ -114,6 +114,9 @@ I had rejected reads in a commit, because a damaged block would fail updates tha
 instead, which fails its readers until the repair computes it again. Carried messages moved from the run's total into the tree, which deleted their
 special case. A lost digest or total alone is restored without a peer, since the level above confirms the content.
 
+On a heavily loaded machine, `BenchmarkInputs` took 0.1 ms to add an input to 100,000, and the first read after a flush 15 ms instead of 0.2. I have no figure from an idle
+machine, nor one for `BenchmarkApply`.
+
 Request ids are stored in little endian, because clients may count them up, and would otherwise put all of them into one range.
 
 ## Backups
@@ -153,7 +156,16 @@ These are the seconds until the cluster was healthy, on an idle machine, with th
 | 700 records of 900 KB, 8 cores | 1.59, 1.66, 2.43 | 1.94, 1.99, 2.57 | 0.26 to 0.31 |
 | 860 such records, 2 cores | 2.00, 2.67, 3.33 | 2.86, 3.40, 4.57 | 0.70 to 1.84 |
 
-So it is still 20 to 30% slower. The sender checks each file before it sends it, one at a time; overlapping those is the next thing to try.
+I blamed the sender's checks of its files, but a later series that timed each phase shows otherwise. It had 860 such records (583 MB), 8 cores, and a disk that wrote about 344 MB/s:
+
+| Commit | Copy | Until it was ready | Until the cluster was healthy |
+| --- | --- | --- | --- |
+| Third release | 1.98, 1.33, 1.34; 2.58, 1.38, 1.34 | 2.51, 1.98, 2.02; 3.24, 2.00, 2.07 | The same |
+| Verification after the installation, beside the first three | 1.55, 1.32, 1.32 | 2.28, 2.02, 1.89 | 3.12, 2.51, 2.41 |
+| Verification from the end of the copy, beside the last three | 1.20, 1.27, 1.32 | 1.74, 1.96, 1.90 | 2.49, 2.41, 2.31 |
+
+The copy is limited by the disk, and the replica votes and serves as soon as in the third release. The cluster is healthy about 0.4 s later, which is the comparison with the digests and
+its report. That cannot begin before the store opens, and the third release has none. Starting it earlier gained about 0.1 s, which is within the spread.
 
 | Lines without tests | Fourth release | With digests |
 | --- | --- | --- |
@@ -171,7 +183,8 @@ A later count covers bootstrap and recovery too. It is `wc -l` of the Go files o
 | **Together** | **16,888** | **16,008** |
 | The store's `digest*`, `bucketreader` and `verifiedranges`, of which 240 migrate old data | 0 | 1,173 |
 
-With the digests themselves, the code has grown by 293 lines.
+With the digests themselves, the code had grown by 293 lines, and the range totals and later fixes have added about 480. I found no further inference that a fact has replaced.
+`placement/relocation.go` tells a move from a rehearsal on copies, which [no command states](init-and-recover.md#what-was-deleted-and-what-was-not).
 
 ## Limits
 

@@ -33,6 +33,7 @@ The same test had records of 12.5 KB and three servers of eight cores. Their one
 
 | Store | Until the replica votes, s | Copy, MB/s | Verification, s | The town's share of its rate |
 | --- | --- | --- | --- | --- |
+| 2.1 GB | 8.1, 8.5, 9.1 | 315, 303, 273 | 1.1, 1.0, 1.2 | 95.6%, 97.0%, 96.2% |
 | 10.1 GB | 67.3, 48.6, 29.4 | 157, 221, 377 | 2.6, 2.6, 2.3 | 93.7%, 94.7%, 96.7% |
 
 Sender and receiver each used less than one core. **The disk's write rate stands in the way:** 10 GB take 29 s at that rate, so no faster copy makes the time independent of the history.
