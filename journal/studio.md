@@ -57,3 +57,9 @@ The price is a longer delay with slow calls. The model is not kept; `TestStartLi
 ## 64,000 agents in 256 runs
 
 With the [earlier method](many-active-runs.md) and windows of 8 s, 256 runs made 93,447, 93,793 and 90,670 steps/s, and one run 99,307, 115,914 and 111,442. Those are 94%, 81% and 81%. One run left the loop a quarter idle.
+
+## A failover that never ended
+
+A kill after 3.5 minutes, with 10,000 stored runs, left 400 calls/s for good, and ended 9,000 sessions in two minutes. The loop's queue holds 256 announcements. A session that waited for room got no heartbeat,
+so its worker's lease expired after 2 s and it announced again. No waiting announcement was ever dropped, so they arrived faster than the loop could handle them. Earlier failovers had drained that wait within the 2 s.
+Heartbeats now begin before the wait, and the loop skips an announcement whose worker has a later one queued.

@@ -42,6 +42,8 @@ type driver struct {
 	shardCount int
 	lastID     atomic.Uint64
 	staging    stagingSpace
+	// announcements has those that wait for the loop.
+	announcements pendingAnnouncements
 
 	maxDirectSessionCount int
 	// workerCount is the size of the roster, so it is right from the first session after a failover.

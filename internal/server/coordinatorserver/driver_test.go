@@ -41,3 +41,30 @@ func TestRequestsOvertakeTheBacklogOfReportsWithoutStarvingIt(t *testing.T) {
 		require.ErrorIs(t, <-loopErr, context.Canceled)
 	})
 }
+
+func TestLoopSkipsAnAnnouncementThatALaterOneHasSuperseded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		driver := &driver{
+			ctx: t.Context(), core: coordinator.New(coordinator.Config{ShardCount: 1, Logger: slog.Default()}),
+			actions: make(chan func(), 8), largeActions: make(chan struct{}, 8),
+			sessions: map[coordinator.SessionID]*session{},
+		}
+		var sessionContexts []context.Context
+		for _, announcement := range []*pb.Announcement{
+			{WorkerId: 1, SessionNumber: 1}, {WorkerId: 2, SessionNumber: 1}, {WorkerId: 1, SessionNumber: 2},
+		} {
+			ctx, end := context.WithCancelCause(t.Context())
+			driver.OpenSession(ctx, end, &pb.WorkerMessage{Announcement: announcement},
+				func(*pb.CoordinatorMessage) error { return nil })
+			sessionContexts = append(sessionContexts, ctx)
+		}
+		for range sessionContexts {
+			(<-driver.actions)()
+		}
+		for index, expected := range []error{errReplaced, nil, nil} {
+			require.Equal(t, expected, context.Cause(sessionContexts[index]))
+		}
+		require.Len(t, driver.sessions, 2)
+		require.Empty(t, driver.announcements.sessionNumbers)
+	})
+}

@@ -71,7 +71,12 @@ func (driver *driver) OpenSession(
 	skipsTable := func() bool { return slotCount < minTableSlotCount && driver.workerCount.Load() > maxTableCount }
 	session := &session{id: coordinator.SessionID(driver.lastID.Add(1)), outbox: newOutbox(skipsTable), end: end}
 	session.endBackpressure = func() { driver.postEvent(coordinator.BackpressureChanged{Session: session.id}) }
+	driver.announcements.addAnnouncement(first.GetAnnouncement())
 	driver.postAction(func() {
+		if isSuperseded := driver.announcements.removeAnnouncement(first.GetAnnouncement()); isSuperseded {
+			end(errReplaced)
+			return
+		}
 		driver.sessions[session.id] = session
 		driver.core.Handle(driver.now, coordinator.SessionOpened{Session: session.id, Message: first})
 	})

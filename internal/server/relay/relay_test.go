@@ -354,3 +354,19 @@ func TestSession_EndsWithoutWaitingForASlowWorkerToReadItsTasks(t *testing.T) {
 		require.Len(f, session.result, 1)
 	})
 }
+
+func TestSession_GetsHeartbeatsWhileItsAnnouncementWaitsForTheCoordinator(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		ctx, crash := context.WithCancel(f.Context())
+		defer crash()
+		worker, server := newPipe[pb.WorkerMessage, pb.CoordinatorMessage](ctx, new(atomic.Bool))
+		go func() { _ = f.relay.ServeSession(server, localNodeID) }()
+		require.NoError(f, worker.Send(&pb.WorkerMessage{Announcement: &pb.Announcement{}}))
+		defer func() { <-f.opened }()
+		for range 20 {
+			leaseTimer := time.AfterFunc(coordinator.SessionTimeout/2, crash)
+			require.True(f, f.receiveMessage(&testSession{worker: worker}).GetIsHeartbeat())
+			leaseTimer.Stop()
+		}
+	})
+}

@@ -74,11 +74,12 @@ func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleSer
 	session.postponeHeartbeat(session.startTime, false)
 	upstream.sessions.Store(session.id, session)
 	defer upstream.sessions.Delete(session.id)
-	deliver := upstream.openSession(ctx, session, first)
 
 	// Returning from the handler unblocks both goroutines.
 	streamCtx, endStream := context.WithCancelCause(ctx)
 	go func() { endStream(session.sendFrames(streamCtx)) }()
+	// This blocks under overload. Without heartbeats meanwhile, the worker would queue an announcement every 2 s.
+	deliver := upstream.openSession(ctx, session, first)
 	go func() { endStream(session.receiveMessages(deliver)) }()
 	<-streamCtx.Done()
 	cause := context.Cause(streamCtx)
