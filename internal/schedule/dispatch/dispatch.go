@@ -138,8 +138,8 @@ type Dispatcher struct {
 	speculativeCount, unpausedCount, addedCount int
 
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
-	recheckQueue                          []*call
-	nextUnsavedScanTime, nextHangScanTime time.Duration
+	recheckQueue                                               []*call
+	nextUnsavedScanTime, nextHangScanTime, nextAbandonmentTime time.Duration
 	// overtakenCalls wait for the next decision to schedule their cancels.
 	overtakenCalls []*call
 	// sortedReports is scratch space of FinishCalls.

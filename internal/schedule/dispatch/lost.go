@@ -19,6 +19,9 @@ const unsavedResultInterval = 10 * time.Second
 // A worker that cannot send records gets no task for brokenWorkerHold. It repeats that report sooner.
 const brokenWorkerHold = time.Minute
 
+// Once most of many workers are affected, each of their sessions would repeat the scan of all calls that has shown it.
+const affectedScanInterval = 200 * time.Millisecond
+
 // A result is abandoned once maxAdoptionCount sessions have announced it, over at least unsavedResultInterval.
 const maxAdoptionCount = 4
 
@@ -54,6 +57,9 @@ func (dispatcher *Dispatcher) RequeueCall(lost LostCall) {
 // AbandonResults gives the steps of a worker that cannot send records to others. It does nothing if most workers are
 // affected, because the shard is then the cause, and the repeated calls would not be saved either.
 func (dispatcher *Dispatcher) AbandonResults(now time.Duration, id WorkerID) {
+	if now < dispatcher.nextAbandonmentTime {
+		return
+	}
 	broken, affectedCount := dispatcher.workers[id], 0
 	isOverdue := func(call *call) bool { return call.wasUnsavedAtScan || call.adoptionCount > 0 }
 	for _, worker := range dispatcher.workers {
@@ -62,6 +68,9 @@ func (dispatcher *Dispatcher) AbandonResults(now time.Duration, id WorkerID) {
 		}
 	}
 	if broken == nil || 2*affectedCount > len(dispatcher.workers) {
+		if broken != nil && len(dispatcher.workers) >= minLimitedWorkerCount {
+			dispatcher.nextAbandonmentTime = now + affectedScanInterval
+		}
 		return
 	}
 	for _, call := range broken.listCalls() {

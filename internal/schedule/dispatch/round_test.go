@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -62,4 +63,14 @@ func TestNewSessionsAmongManyRunsShareFullPassesAndLedgerSaves(t *testing.T) {
 	require.LessOrEqual(t, runs[0].ledger.GetSavedVersion()-firstVersion, uint64(2))
 	fixture.takeStarts(duration)
 	require.Equal(t, sessionCount+1, fixture.GetStatistics().BusySlotCount)
+}
+
+func TestTheScanForAffectedWorkersIsNotRepeatedAtOnce(t *testing.T) {
+	fixture := newFixture(t, slices.Repeat([]int32{1}, minLimitedWorkerCount)...)
+	fixture.AbandonResults(0, 1) // Every worker is held until the first decision.
+	fixture.takeStarts(0)
+	fixture.AbandonResults(affectedScanInterval-1, 1)
+	require.Empty(t, fixture.holdEndTimes)
+	fixture.AbandonResults(affectedScanInterval, 1)
+	require.Len(t, fixture.holdEndTimes, 1)
 }

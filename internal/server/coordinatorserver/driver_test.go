@@ -46,7 +46,7 @@ func TestLoopSkipsAnAnnouncementThatALaterOneHasSuperseded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		driver := &driver{
 			ctx: t.Context(), core: coordinator.New(coordinator.Config{ShardCount: 1, Logger: slog.Default()}),
-			actions: make(chan func(), 8), largeActions: make(chan struct{}, 8),
+			actions: make(chan func(), 8), largeActions: make(chan struct{}, 1),
 			sessions: map[coordinator.SessionID]*session{},
 		}
 		var sessionContexts []context.Context

@@ -72,7 +72,8 @@ func (driver *driver) OpenSession(
 	session := &session{id: coordinator.SessionID(driver.lastID.Add(1)), outbox: newOutbox(skipsTable), end: end}
 	session.endBackpressure = func() { driver.postEvent(coordinator.BackpressureChanged{Session: session.id}) }
 	driver.announcements.addAnnouncement(first.GetAnnouncement())
-	driver.postAction(func() {
+	// Every worker announces at a failover. A wait here would also hold up the other sessions of its relay.
+	driver.postSmallAction(func() {
 		if isSuperseded := driver.announcements.removeAnnouncement(first.GetAnnouncement()); isSuperseded {
 			end(errReplaced)
 			return
@@ -96,7 +97,7 @@ func (driver *driver) OpenSession(
 
 func (driver *driver) closeSession(id coordinator.SessionID, workerName string, cause error) {
 	closed := coordinator.SessionClosed{Session: id, WasSilent: errors.Is(cause, relay.ErrSilent)}
-	driver.postAction(func() {
+	driver.postSmallAction(func() {
 		delete(driver.sessions, id)
 		driver.core.Handle(driver.now, closed)
 	})
