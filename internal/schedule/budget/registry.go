@@ -36,10 +36,15 @@ func NewRegistry() *Registry {
 
 // CountWorkerCalls accompanies each ObserveStart, and each refund by ObserveReport.
 func (ledger *Ledger) CountWorkerCalls(counts *WorkerCounts, count int64) {
-	runCount := len(counts.byRun)
-	if counts.byRun[ledger.uid] += count; len(counts.byRun) > runCount {
+	if isFirst := counts.addCalls(ledger.uid, count); isFirst {
 		ledger.addUser(counts)
 	}
+}
+
+func (counts *WorkerCounts) addCalls(uid uint64, count int64) (isFirst bool) {
+	runCount := len(counts.byRun)
+	counts.byRun[uid] += count
+	return len(counts.byRun) > runCount
 }
 
 func (counts *WorkerCounts) hasRun(uid uint64) bool {

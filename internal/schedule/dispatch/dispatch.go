@@ -142,6 +142,9 @@ type Dispatcher struct {
 	nextUnsavedScanTime, nextHangScanTime, nextAbandonmentTime time.Duration
 	// overtakenCalls wait for the next decision to schedule their cancels.
 	overtakenCalls []*call
+	// startBatch is empty unless batchesStarts, which is set within startCalls during rounds.
+	startBatch    budget.StartBatch
+	batchesStarts bool
 	// sortedReports is scratch space of FinishCalls.
 	sortedReports []callReport
 	// holdEndTimes, which may be nil, has the workers whose results were abandoned. It outlasts their sessions.
@@ -290,11 +293,15 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 	for _, run := range dispatcher.changedRuns {
 		dispatcher.queue.updateRun(now, run)
 	}
-	dispatcher.truncated = false
+	dispatcher.truncated, dispatcher.batchesStarts = false, dispatcher.GetRoundInterval() > 0
 	maxCount := dispatcher.getMaxStartCount()
 	startCount := dispatcher.startQueuedCalls(now, false, maxCount)
 	if !dispatcher.truncated && dispatcher.allowsPrefetch() {
 		dispatcher.startQueuedCalls(now, true, maxCount-startCount)
+	}
+	if dispatcher.batchesStarts {
+		dispatcher.batchesStarts = false
+		dispatcher.startBatch.Apply(dispatcher.Executor.Run)
 	}
 }
 

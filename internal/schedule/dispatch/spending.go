@@ -52,7 +52,11 @@ func (run *Run) recordStart(now time.Duration, started *call) {
 	run.statistics.StartedCallCount++
 	run.ready.CountStart()
 	run.ledger.ObserveStart(started.worker.ID)
-	run.ledger.CountWorkerCalls(started.worker.counts, 1)
+	if run.dispatcher.batchesStarts {
+		run.dispatcher.startBatch.Add(run.ledger, started.worker.ID, started.worker.counts)
+	} else {
+		run.ledger.CountWorkerCalls(started.worker.counts, 1)
+	}
 	run.updateGroupSpending()
 	run.limiter.ObserveStart(now, run.callCounts.running)
 }
