@@ -27,7 +27,7 @@ a slower network, so no promise depends on it. Every other event is handled at o
 | Saved steps. Each run gets a share of the value budgets, and defers its changes of the call index and its cancels. | Several cores |
 | Scoreboards, and the ready queues | Several cores |
 | Starts, in the order of groups, priorities and runs | The loop |
-| Inputs, and the sessions' outboxes | Several cores |
+| The workers' counts of calls, the inputs, and the sessions' outboxes | Several cores |
 
 This replaces the deferred visits of runs with long queues.
 
@@ -61,3 +61,28 @@ about 1.5 cores of each server.
 | With both built in, default limits, cheaper compactions, 10,000 stored runs, a burst of submissions and 500 pauses | 50,574 | 68% | 80, 78, 73 |
 
 Huge pages and the garbage limit were not measured apart on the cluster.
+
+**`BenchmarkStudio`** times the `Core` alone on six cores of an otherwise idle EPYC machine, in µs a step. The rows ran alternately, and the last three at the same time.
+
+| Build | Three runs |
+| --- | --- |
+| Before | 10.1, 18.4, 15.7 |
+| Rounds, without the prefetching for reports | 7.3, 9.6, 8.9 |
+| Rounds | 6.9, 9.5, 9.1 |
+| Rounds, and the workers' counts of a round's starts updated concurrently | 6.0, 9.1, 8.1 |
+
+So the prefetching gains 8% or less there, where the benchmark has the caches to itself. On a loaded machine it cut the reports from 4.8 to 3.7 µs, in single runs.
+
+**Twice the load.** At time scale 0.4, the fourth build made 71,079 steps/s for four minutes, between 43,183 and 85,477 in windows of 10 s. 32 sessions timed out, all from one machine of workers,
+and 385 calls were repeated.
+
+**Failovers.** With that build, 90% of the rate was back 5.8 and 6.7 s after a kill, and no call was repeated. A later kill, after 3.5 minutes, [never ended](studio.md#a-failover-that-never-ended).
+
+## What stands in the way
+
+- **The loop takes 12 µs of CPU time a step on the cluster**, which is 61% of a core. Reports take 2.6 and starts 2.9. Its own part of the concurrent phases takes 2.4, because only two or three
+  other cores are idle. Visits, ledgers and the rest of the saved steps take the remainder, and no function has over 5%. Handing the outboxes to another goroutine would save 0.8.
+- **A failover reads every step between a run's lowest and highest clock.** After 3.5 minutes those were up to 28 steps, in compacted blob files. The 1,000 loads then took 12 s, beside a storm of
+  sessions, against 2.2 s in a younger cluster. Decompressing blocks took two thirds of the reads. Only runs with 6,250 such agent steps have a standby.
+- **Each announcement has a count for every run**, which is 4 million at a failover. They take the loop about a second, and decoding them takes three of other cores.
+- **One run with a limit on its calls ends the collection of reports for all**, and with it the rounds, since no slot becomes free for it while tasks wait at every worker.
