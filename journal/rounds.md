@@ -71,7 +71,7 @@ Huge pages and the garbage limit were not measured apart on the cluster.
 | Rounds | 6.9, 9.5, 9.1 |
 | Rounds, and the workers' counts of a round's starts updated concurrently | 6.0, 9.1, 8.1 |
 
-So the prefetching gains 8% or less there, where the benchmark has the caches to itself. On a loaded machine it cut the reports from 4.8 to 3.7 µs, in single runs.
+So the gain of prefetching is within the noise there, where the benchmark has the caches to itself. On a loaded machine it cut the reports from 4.8 to 3.7 µs, in single runs.
 
 **Twice the load.** At time scale 0.4, the fourth build made 71,079 steps/s for four minutes, between 43,183 and 85,477 in windows of 10 s. 32 sessions timed out, all from one machine of workers,
 and 385 calls were repeated.
@@ -84,5 +84,5 @@ and 385 calls were repeated.
   other cores are idle. Visits, ledgers and the rest of the saved steps take the remainder, and no function has over 5%. Handing the outboxes to another goroutine would save 0.8.
 - **A failover reads every step between a run's lowest and highest clock.** After 3.5 minutes those were up to 28 steps, in compacted blob files. The 1,000 loads then took 12 s, beside a storm of
   sessions, against 2.2 s in a younger cluster. Decompressing blocks took two thirds of the reads. Only runs with 6,250 such agent steps have a standby.
-- **Each announcement has a count for every run**, which is 4 million at a failover. They take the loop about a second, and decoding them takes three of other cores.
+- **Each announcement has a count for every run**, which is 4 million at a failover. They take the loop about a second, and their decoding takes other cores longer.
 - **One run with a limit on its calls ends the collection of reports for all**, and with it the rounds, since no slot becomes free for it while tasks wait at every worker.

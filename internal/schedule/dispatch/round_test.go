@@ -74,3 +74,19 @@ func TestTheScanForAffectedWorkersIsNotRepeatedAtOnce(t *testing.T) {
 	fixture.AbandonResults(affectedScanInterval, 1)
 	require.Len(t, fixture.holdEndTimes, 1)
 }
+
+func TestTheCountsOfARoundsStartsEqualThoseThatTheWorkersAnnounce(t *testing.T) {
+	sweep := newManyRunFixture(t)
+	require.Positive(t, sweep.GetRoundInterval())
+	added := sweep.addIsolatedAgents(20, &pb.Model{})
+	sweep.finishRunningCalls(sweepLatency)
+	holders := slices.Compact(slices.Sorted(slices.Values(added.ListWorkersWithCalls())))
+	require.NotEmpty(t, holders)
+	require.Equal(t, holders, added.ListUsedWorkers())
+	for id := range WorkerID(minBatchingWorkerCount) {
+		sweep.addWorker(id+1, minBatchingSlotsPerWorker)
+	}
+	for _, run := range sweep.runs {
+		require.Equal(t, run.statistics.StartedCallCount, run.ledger.CountCalls())
+	}
+}
