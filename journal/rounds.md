@@ -77,6 +77,7 @@ So the gain of prefetching is within the noise there, where the benchmark has th
 and 385 calls were repeated.
 
 **Failovers.** With that build, 90% of the rate was back 5.8 and 6.7 s after a kill, and no call was repeated. A later kill, after 3.5 minutes, [never ended](studio.md#a-failover-that-never-ended).
+With that fixed, a kill on a slow host, whose rate had already fallen to 34,000, took about 12 s.
 
 ## What stands in the way
 
