@@ -44,6 +44,15 @@ The price is a longer delay with slow calls. The model is not kept; `TestStartLi
 | A pause takes up to a second, and a command sent 16 at once. With 64, 500 runs took 8.0 s. | 256 at once |
 | `--group` and `--label` read the status of every stored run. | The server filters. |
 
+Two runs followed these changes. The second had a slower host, and each had a failover in its window, which `status` includes.
+
+| Calls/s before the pause | Submissions a second, of 100 offered for 15 s | 500 pauses; the other runs' rate | Groups before the pause | `status`: median, p99 |
+| --- | --- | --- | --- | --- |
+| 50,070 | 92.5 | 1.2 s; 149% | -10.9% to +1.1% | 52 ms, 2.2 s |
+| 34,450 | 77.9 | 2.5 s; 151% | -0.8% to +0.7% | 95 ms, 0.6 s |
+
+At the full rate the slowest group probably lacks ready steps: the smallest has 2,941 agents for about 2,000 steps that wait, run or are being saved. At the end of the second run it had none.
+
 ## What stands in the way
 
 - **`status`.** In a quiet second of a trace, a request waited 7 ms for the entry's read barrier, 16 ms for the shards' and 16 ms for the loop. The last two now overlap. A round can take 60 ms, and a garbage
@@ -63,3 +72,4 @@ With the [earlier method](many-active-runs.md) and windows of 8 s, 256 runs made
 A kill after 3.5 minutes, with 10,000 stored runs, left 400 calls/s for good, and ended 9,000 sessions in two minutes. The loop's queue holds 256 announcements. A session that waited for room got no heartbeat,
 so its worker's lease expired after 2 s and it announced again. No waiting announcement was ever dropped, so they arrived faster than the loop could handle them. Earlier failovers had drained that wait within the 2 s.
 Heartbeats now begin before the wait, and the loop skips an announcement whose worker has a later one queued.
+The next such failover recovered in about 12 s.
