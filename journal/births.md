@@ -123,7 +123,11 @@ CPU time, which is that of all of outstep's processes, says anything.
 The goal was 1.5 times the fixed town's figures, which the snapshot misses. It has 125,000 records, since a removed agent's last one counts.
 Shards deliver them by index, so the server must receive all of them and sort them by id before it writes the first.
 Sorting by 8-byte prefixes, with doubling buffers, then took a 7-step town's snapshot from 0.30, 0.27 and 0.33 s to 0.22, 0.24 and 0.19 s. That is still
-3 times the fixed town's, and the rest has not been profiled.
+3 times the fixed town's.
+
+In a profile on a loaded machine, the request's one goroutine took 175 ms a snapshot, against 53 ms in the fixed town: 36 to merge and decode the shards' records, 44 to copy them
+in doubling buffers, 34 to sort, and the rest to decode them again, convert and write. Now a goroutine for each shard converts its records into chunks as they arrive, and sorts 16-byte keys.
+The request's goroutine only merges the keys and writes. **`BenchmarkPopulation` has not been repeated since,** so the table above is the last measurement.
 
 `examples/python/wolf_sheep.py` took 21.0, 20.0 and 21.5 s including its start, and a lockstep loop 36.6, 36.8 and 37.1 s. These are three seeds on a busy
 machine. The step function was the example's, with the rules and simulated latencies of a reference model in place of its own.
