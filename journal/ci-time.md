@@ -117,7 +117,8 @@ One membership case pauses saving for the 1.5 s of a rollback check, against a l
 | Under the race detector, at most two clusters of each shape stay free. Each idle one took a third of a core. | That step took 8,792 CPU-seconds instead of 9,552, with more tests. |
 | `make simulate` has a thread for each core. | With 17 threads it ended last, after 1,286 s, and used 11 cores for its last five minutes. |
 
-The first two rows compare single runs of different commits.
+The first two rows compare single runs of different commits, and the third change was made after both. The later run, at 6041ecec, took 2,731 s, of which the matrix
+took 1,445 s with about the same CPU time as before. It had no intermittent failure; one test failed in both builds, for a new route that answered 200 instead of 404.
 
 **Rare events.** Only 2 of the 200 seeds with inputs reached "reopening after a rollback". Any change of the product draws the seeds anew, so about one
 commit in seven would fail for that alone. A kind that lacks an event now runs further seeds, up to 400, and prints a `NOTICE`.
