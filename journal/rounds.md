@@ -73,6 +73,9 @@ Huge pages and the garbage limit were not measured apart on the cluster.
 
 So the gain of prefetching is within the noise there, where the benchmark has the caches to itself. On a loaded machine it cut the reports from 4.8 to 3.7 µs, in single runs.
 
+**One run** has no rounds, but its cost may have risen. `BenchmarkCore/plaza` took 4.7, 5.0 and 5.1 µs a step before, and 5.2, 6.5 and 5.1 after. One run on 4,000 workers took 6.4, 9.1 and 8.0, and
+then 7.2, 8.9 and 8.7. The later build ran beside two more benchmarks and includes other changes, so these figures decide nothing.
+
 **Twice the load.** At time scale 0.4, the fourth build made 71,079 steps/s for four minutes, between 43,183 and 85,477 in windows of 10 s. 32 sessions timed out, all from one machine of workers,
 and 385 calls were repeated.
 
