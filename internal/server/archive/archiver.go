@@ -55,7 +55,7 @@ type archiver struct {
 	archivedGroups map[string]*pb.Group
 	groupTime      time.Time
 	// incrementCount is that of the increments and purges in progress.
-	incrementCount int
+	incrementCount, offloadCount int
 }
 
 // newArchiver takes the time at which the archive was last known to lack nothing.
@@ -77,6 +77,7 @@ func (archiver *archiver) run(ctx context.Context) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for archiver.updateRuns(ctx); ctx.Err() == nil; archiver.startIncrements(ctx) {
+		archiver.startOffloads(ctx)
 		select {
 		case <-ticker.C:
 			archiver.updateRuns(ctx)
@@ -181,6 +182,14 @@ func (archiver *archiver) writeIncrement(ctx context.Context, state *runState, i
 			return err
 		}
 	}
+	archiver.mutex.Lock()
+	rewritten := state.offload.rewrittenLink
+	archiver.mutex.Unlock()
+	if rewritten != nil {
+		if previous, err = archiver.layout.rewindChain(ctx, previous, rewritten); err != nil {
+			return err
+		}
+	}
 	extended, err := increment.extendChain(ctx, previous)
 	if err != nil {
 		return err
@@ -190,8 +199,11 @@ func (archiver *archiver) writeIncrement(ctx context.Context, state *runState, i
 	}
 	archiver.mutex.Lock()
 	defer archiver.mutex.Unlock()
+	if state.offload.rewrittenLink == rewritten {
+		state.offload.rewrittenLink = nil
+	}
 	switch state.chain = extended; {
-	case extended.head.GetCoveredSteps() < 0:
+	case extended.head.GetCoveredSteps() < 0 || state.offload.rewrittenLink != nil:
 		state.dueTime = time.Now()
 	case increment.deletion != nil: // No reader has seen a step that was saved after the increment began.
 		state.isFinal, state.syncTime, state.dueTime = true, startTime, time.Now()
@@ -217,6 +229,9 @@ func (archiver *archiver) getStatus() *pb.ArchiveStatus {
 	}
 	for uid, state := range archiver.runs {
 		status.Runs[uid], status.Problem = state.describeChain(), max(status.Problem, state.describeRollback())
+		if err := state.offload.err; err != nil {
+			status.Problem = max(status.Problem, err.Error())
+		}
 		if _, isBucketError := errors.AsType[bucketError](state.err); isBucketError {
 			bucketErr = state.err
 		}

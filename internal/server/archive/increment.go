@@ -37,6 +37,7 @@ type Cluster interface {
 	GetHistoryID(context.Context, *pb.Run, api.Selection) (*query.HistoryID, error)
 	ConfirmHistoryID(context.Context, *pb.Run, *query.HistoryID) error
 	ScanHistory(context.Context, *pb.Run, *api.ScanRequest, *query.HistoryID, world.RecordVisitor) error
+	Offload(context.Context, *pb.OffloadRequest) error
 }
 
 // increment is one attempt to extend a chain.
@@ -217,7 +218,7 @@ func (increment *increment) writeRecords(
 			return err
 		}
 	}
-	writer := &recordWriter{objects: newObjectWriter(ctx, increment.layout, increment.run, "records")}
+	writer := newRecordWriter(newObjectWriter(ctx, increment.layout, increment.run, "records"))
 	err = increment.scanRecords(ctx, id, previousStep, lastStep, func(record *world.Record, encoded []byte) error {
 		// It must first replace the tail that it discards, or the archive would have less than before.
 		canEnd := record.Step > previousStep && (!next.DiscardsTail || int32(record.Step) > next.HighestStep)
@@ -281,7 +282,7 @@ func (increment *increment) finishManifest(ctx context.Context, previous *chain)
 		return nil, err
 	}
 	run = buildArchivedRun(run, totals, next.Progress)
-	totals.MinStep, totals.Inputs = next.Progress.MinStep, next.Progress.Inputs
+	totals.MinStep, totals.Inputs, totals.OffloadEndStep = next.Progress.MinStep, next.Progress.Inputs, 0
 	next.Progress, next.Run = totals, proto.CloneOf(run)
 	next.Run.Spec = nil
 	prefix := formatObjectPrefix(run, "spec")
@@ -313,6 +314,7 @@ func (increment *increment) commitManifest(ctx context.Context, sequence int64) 
 	} else if identity != increment.identity {
 		return nil, bucketError{identityKey, errors.New("another archive has replaced this one")}
 	}
+	increment.next.FinishTime = time.Now().UnixMilli()
 	prefix := formatSequencePrefix(formatManifestDirectory(increment.run.GetUid()), sequence)
 	key, err := increment.layout.putMessage(ctx, prefix, increment.next)
 	return &manifest{increment.next, key}, err

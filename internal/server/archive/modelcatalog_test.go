@@ -41,6 +41,7 @@ func (run *modelRun) recordVersion() {
 // modelCatalog is a cluster of several runs and servers. It is safe for concurrent use.
 type modelCatalog struct {
 	Cluster
+	rpc.ArchiveServiceClient
 	mutex sync.Mutex
 	// runs is indexed by UID - 1.
 	runs   []*modelRun
