@@ -231,6 +231,8 @@ func TestArchiveGetsTheStepsAndTheGroupOfARunThatIsDeletedDuringAnOutage(t *test
 		runOutstep(t, "restore", "--all", "--archive", url, "--data-dir", restored)
 	}
 	require.Equal(t, groups, runOutstep(t, "group", "list", "--json", "--data-dir", restored))
+	runOutstep(t, "delete", kept.id, "--purge", "--archive", url, "--data-dir", restored)
+	require.NotContains(t, runOutstep(t, "runs", "--archive", url), kept.id+" ", "the original stays hidden")
 }
 
 // The interval is so long that only the deletion causes another increment.

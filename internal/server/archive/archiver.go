@@ -133,7 +133,8 @@ func (archiver *archiver) startIncrements(ctx context.Context) {
 		case archiver.probeErr != nil || archiver.incrementCount == maxIncrementCount:
 			continue
 		case state.deletion.GetPurges():
-			work = func() error { return archiver.purgeRun(ctx, uid) }
+			entry := state.entry
+			work = func() error { return archiver.purgeRun(ctx, entry) }
 		default:
 			increment := &increment{
 				cluster: archiver.Cluster, layout: archiver.layout, identity: archiver.identity, run: state.entry,
@@ -158,17 +159,6 @@ func (archiver *archiver) finishWork(ctx context.Context, state *runState, slotC
 	if state.isWriting, state.err = false, err; err != nil {
 		state.dueTime = time.Now().Add(archiver.Interval / pollsPerInterval)
 	}
-}
-
-func (archiver *archiver) purgeRun(ctx context.Context, uid uint64) error {
-	if err := archiver.layout.purgeRun(ctx, uid); err != nil {
-		return err
-	}
-	archiver.mutex.Lock()
-	delete(archiver.listing.storedUIDs, uid)
-	archiver.listing.purgedUIDs[uid] = true
-	archiver.mutex.Unlock()
-	return archiver.FinishDeletion(ctx, world.RunUID(uid))
 }
 
 func (archiver *archiver) writeIncrement(ctx context.Context, state *runState, increment *increment) (err error) {
