@@ -96,7 +96,7 @@ func checkOffloading(t *testing.T, url string, setTarget func(string), setting s
 		ServerFlags: []string{"--archive", url, "--retain", "0s", "--tuning", retainTuning},
 	})
 	town := cluster.submitRun(t, path)
-	town.runCommand("send", "--all", "1")
+	town.runCommand("send", "--all", "1", "--step", "20")
 	stepLimit.Store(110)
 	town.waitUntilOffloaded(31)
 	// After a restart, no server has cached any object, and the coordinator loads the run.

@@ -118,7 +118,8 @@ type options struct {
 	holdsMoves bool
 	// hasManyWorkers makes each slot a worker, and gives each process one core.
 	hasManyWorkers bool
-	hasArchive     bool
+	// offloadsSteps needs hasArchive.
+	hasArchive, offloadsSteps bool
 }
 
 // harness is a cluster with one observed run.
@@ -229,6 +230,9 @@ func (h *harness) listServerFlags() (flags []string) {
 	}
 	if h.hasArchive {
 		flags = append(flags, "--archive", h.archiveURL)
+	}
+	if h.offloadsSteps {
+		flags = append(flags, "--retain", "0s")
 	}
 	if h.healingDelay != 0 {
 		flags = append(flags, "--healing-delay", h.healingDelay.String())

@@ -27,12 +27,14 @@ type scenario struct {
 	t      *testing.T
 	random *rand.Rand
 	bucket *faultyBucket
-	// dropChecks has a check for each run that was dropped, since only the test's goroutine may fail it.
+	// retention is nil in half of the seeds.
+	retention *time.Duration
+	// dropChecks has a check for each deletion of records, since only the test's goroutine may fail it.
 	dropChecks []func()
 	groupTime  time.Time
 }
 
-func startScenario(t *testing.T, seed uint64) *scenario {
+func newScenario(t *testing.T, seed uint64) *scenario {
 	s := &scenario{
 		modelCatalog: &modelCatalog{Cluster: new(modelCluster), leadershipChanged: make(chan struct{})},
 		t:            t, random: rand.New(rand.NewPCG(seed, 1)), bucket: newFaultyBucket(seed),
@@ -41,13 +43,21 @@ func startScenario(t *testing.T, seed uint64) *scenario {
 		snapshot := s.bucket.takeSnapshot()
 		s.dropChecks = append(s.dropChecks, func() { s.checkDroppedRun(snapshot, run) })
 	}
-	for range 3 {
-		s.addServer(Config{Bucket: s.bucket, Tuning: Tuning{MaxIncrementBytes: []int64{1500, 0}[seed%2]}})
+	s.onOffload = s.queueOffloadCheck
+	if seed%4 >= 2 {
+		s.retention = new(30 * time.Second)
 	}
-	for _, service := range s.services {
-		go service.Run(t.Context())
+	for range 3 {
+		tuning := Tuning{MaxIncrementBytes: []int64{1500, 0}[seed%2]}
+		s.addServer(Config{Bucket: s.bucket, Retention: s.retention, Tuning: tuning})
 	}
 	return s
+}
+
+func (s *scenario) startServers() {
+	for _, service := range s.services {
+		go service.Run(s.t.Context())
+	}
 }
 
 func (s *scenario) changeRun(name string) {
@@ -67,9 +77,11 @@ func (s *scenario) changeRun(name string) {
 	case !entry.IsActive() && choice < 6:
 		entry.State = pb.RunState_RUN_STATE_RUNNING
 		entry.Spec.Steps++
+		run.startGeneration()
 	case !entry.IsActive():
 	case choice < 7:
 		entry.State = pb.RunState_RUN_STATE_COMPLETED
+	case choice < 9 && run.getProgress().GetMinStep()-20 < run.offload.GetEndStep() && run.offload != nil:
 	case choice == 7:
 		run.discardSteps(testSkew)
 		run.discardTime = time.Now()
@@ -77,7 +89,9 @@ func (s *scenario) changeRun(name string) {
 		run.discardSteps(0)
 		entry.RewindGeneration, run.discardTime = run.generations[len(run.generations)-1].GetId(), time.Now()
 	default:
-		run.advance()
+		for count := 0; count == 0 || count < 4 && s.retention != nil; count++ {
+			run.advance()
+		}
 	}
 }
 
@@ -179,6 +193,7 @@ func (s *scenario) checkCompleteArchive() {
 			newestRuns[run.run.GetName()] = run
 			_, archived, _ := s.readRun(snapshot, run)
 			require.Equal(s.t, run.getHistory(), archived, "incomplete archive")
+			s.checkFinalOffload(run)
 			continue
 		}
 		for key := range snapshot.objects {
@@ -203,12 +218,13 @@ func TestService_KeepsItsPromisesThroughFailoversAndBucketFaults(t *testing.T) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	count := *seedCount
 	if testing.Short() {
-		count = 2
+		count = 4
 	}
 	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			virtualtime.Run(t, func(t *testing.T) {
-				s := startScenario(t, seed)
+				s := newScenario(t, seed)
+				s.startServers()
 				for range 80 {
 					s.applyRandomEvents()
 					time.Sleep(time.Millisecond + time.Duration(s.random.Int64N(int64(8*time.Second))))
@@ -216,6 +232,10 @@ func TestService_KeepsItsPromisesThroughFailoversAndBucketFaults(t *testing.T) {
 				}
 				s.bucket.setFault(noFault)
 				time.Sleep(slowRequestDuration + maxAge)
+				if s.retention != nil {
+					s.checkStatuses()
+					time.Sleep(*s.retention + DefaultInterval)
+				}
 				s.checkCompleteArchive()
 			})
 		})
@@ -225,7 +245,8 @@ func TestService_KeepsItsPromisesThroughFailoversAndBucketFaults(t *testing.T) {
 func TestRollback_OfADeletionRemovesItsMarkers(t *testing.T) {
 	for _, purges := range []bool{false, true} {
 		virtualtime.Run(t, func(t *testing.T) {
-			s := startScenario(t, 1)
+			s := newScenario(t, 1)
+			s.startServers()
 			run := &modelRun{modelCluster: newModelCluster(1)}
 			run.run.Uid = 1
 			run.advance()

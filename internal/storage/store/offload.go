@@ -110,9 +110,11 @@ func (update *update) offloadRecords(command *pb.OffloadRecords) error {
 	return update.modifyRun(command.GetRunUid(), func(run *run) bool {
 		return run.pending.getGeneration() == command.GetGeneration() &&
 			run.pending.getLast().GetReopeningNumber() == command.GetReopeningNumber() &&
-			run.offload.Load().GetVersion() == command.GetPreviousVersion() &&
-			world.Step(command.GetOffload().GetEndStep()) <= run.pending.table.lowest+1
+			run.offload.Load().GetVersion() == command.GetPreviousVersion()
 	}, func(run *run) error {
+		if world.Step(command.GetOffload().GetEndStep()) > run.pending.table.lowest+1 { // That needs the clocks.
+			return nil
+		}
 		run.offload.Store(command.GetOffload())
 		first, end := world.Step(command.GetFirstDeletedStep()), world.Step(command.GetEndDeletedStep())
 		if first < end {

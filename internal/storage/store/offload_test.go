@@ -124,17 +124,22 @@ func TestOffloading_ChangesNoReadThroughCrashesAndRewinds(t *testing.T) {
 		test, archive := newHistoryTest(t), newMemoryArchive()
 		test.config.Archive = archive
 		test.reopenStore(t, 0)
-		t.Repeat(map[string]func(*rapid.T){
-			"": func(t *rapid.T) { // Runs after every action.
-				for range 4 {
-					test.advanceAgents(t)
-				}
-			},
-			"rewind":     test.rewindAgents,
-			"offload":    func(t *rapid.T) { test.offloadHistory(t, archive) },
-			"evict":      func(*rapid.T) { test.store.evictIdleRuns(); test.store.evictIdleRuns() },
-			"power loss": func(t *rapid.T) { test.reopenStore(t, test.store.GetDurableIndex()) },
-		})
+		for range 6 {
+			for range 6 {
+				test.advanceAgents(t)
+			}
+			switch rapid.IntRange(0, 5).Draw(t, "action") {
+			case 3:
+				test.rewindAgents(t)
+			case 4:
+				test.store.evictIdleRuns()
+				test.store.evictIdleRuns()
+			case 5:
+				test.reopenStore(t, test.store.GetDurableIndex())
+			default:
+				test.offloadHistory(t, archive)
+			}
+		}
 		test.compareReads(t)
 	})
 }
