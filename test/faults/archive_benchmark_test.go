@@ -164,8 +164,9 @@ func BenchmarkRetention(b *testing.B) {
 			setTarget("objects")
 			c.runCommand("wait", runID)
 			isStep := func(step *world.Step) bool { return step != nil && int(*step) == *retainedStepCount }
-			for ; !isStep(status.ArchivedStep) || len(flags) > 0 && !isStep(status.OffloadedStep); status = c.getStatus() {
+			for !isStep(status.ArchivedStep) || len(flags) > 0 && !isStep(status.OffloadedStep) {
 				time.Sleep(time.Second)
+				status = c.getStatus()
 			}
 			time.Sleep(5 * time.Second)
 			b.ReportMetric(measureDisk(), "final-disk-MiB")

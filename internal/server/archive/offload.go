@@ -39,6 +39,8 @@ type offload struct {
 	shards []*pb.Progress
 	// isComplete is set if only a change of the run can change the target, and hasBacklog if another attempt would.
 	isComplete, hasBacklog bool
+	// No further step is due before dueTime.
+	dueTime time.Time
 	// damagedLink, unless nil, has a lost object whose records all shards still have.
 	damagedLink *link
 }
@@ -110,7 +112,7 @@ func (offload *offload) selectSteps(ctx context.Context, progress *pb.Progress, 
 		if current.finishTime <= dueTime {
 			due = append(due, current)
 		}
-		current = current.parent
+		offload.dueTime, current = time.UnixMilli(current.finishTime).Add(*offload.Retention), current.parent
 	}
 	if len(due) == 0 {
 		return nil

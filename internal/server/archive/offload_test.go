@@ -42,7 +42,8 @@ func (s *scenario) queueOffloadCheck(run *modelRun, next *pb.Offload) {
 	isRaised, minStep, now := end > int(run.offload.GetEndStep()), int(run.getProgress().GetMinStep()), time.Now()
 	isActive := run.run.IsActive()
 	firstIndex := slices.IndexFunc(run.versions, func(version historyVersion) bool {
-		return !slices.ContainsFunc(version.history[:testAgentCount], func(steps []int32) bool { return len(steps) < end })
+		lacksSteps := func(steps []int32) bool { return len(steps) < end }
+		return !slices.ContainsFunc(version.history[:testAgentCount], lacksSteps)
 	})
 	s.dropChecks = append(s.dropChecks, func() {
 		require.True(s.t, !isActive || end == 0 || end <= minStep-world.MaxSkew, "offloading of needed steps")
@@ -64,7 +65,8 @@ func (s *scenario) checkFinalOffload(run *modelRun) {
 		keptCount += keptStepCount
 	}
 	if s.retention != nil && !run.isDropped {
-		require.GreaterOrEqual(s.t, run.offload.GetEndStep(), run.getProgress().GetMinStep()-keptCount, "late offloading")
+		require.GreaterOrEqual(s.t, run.offload.GetEndStep(), run.getProgress().GetMinStep()-keptCount,
+			"late offloading")
 		require.True(s.t, run.offload == nil || run.offload.GetKeepsSources() == run.run.IsActive(), "stale sources")
 	}
 }

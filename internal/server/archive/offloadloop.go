@@ -61,6 +61,8 @@ func (archiver *archiver) finishOffload(ctx context.Context, state *runState, at
 	}
 	if err == nil && attempt.hasBacklog {
 		own.dueTime = time.Now()
+	} else if err == nil && attempt.dueTime.After(own.dueTime) && hasSamePhase(state.entry, attempt.run) {
+		own.dueTime = attempt.dueTime
 	} else if err != nil && own.err == nil {
 		own.dueTime = time.Now().Add(archiver.Interval / pollsPerInterval)
 	}

@@ -89,8 +89,8 @@ func (reader *recordReader) findOffloaded(key world.AgentStep) ([]byte, error) {
 }
 
 func (store *Store) validateOffload(command *pb.OffloadRecords) error {
-	end := command.GetOffload().GetEndStep()
-	if first, last := command.GetFirstDeletedStep(), command.GetEndDeletedStep(); first < 0 || first > last || last > end {
+	first, last, end := command.GetFirstDeletedStep(), command.GetEndDeletedStep(), command.GetOffload().GetEndStep()
+	if first < 0 || first > last || last > end {
 		return newArgumentError("the deleted steps from %d to %d are not below end_step %d", first, last, end)
 	}
 	err := decodeRecords(command.GetRecords(), func(record *world.Record, _ []byte) error {
@@ -133,8 +133,8 @@ func (update *update) deleteSteps(run *run, first, last world.Step) error {
 	var ranges []pebble.KeyRange
 	for index, kind := range [...]world.AgentIndex{recordBucket, summaryBucket} {
 		keys := makeWholeStepRange([...]byte{prefixRecord, prefixSummary}[index], run.uid, first, last)
-		ranges = append(ranges, keys)
-		err = cmp.Or(err, iterateRange(update.store.database, makeDigestRange(keys), func(iterator *pebble.Iterator) error {
+		ranges, keys = append(ranges, keys), makeDigestRange(keys)
+		err = cmp.Or(err, iterateRange(update.store.database, keys, func(iterator *pebble.Iterator) error {
 			stored, err := readDigest(iterator)
 			changes.addDigest(bucketID{run.uid, decodeStep(iterator.Key()), kind}, digest{}.subtract(stored))
 			return err

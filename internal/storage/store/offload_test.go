@@ -25,7 +25,9 @@ type memoryArchive struct {
 	isDown bool
 }
 
-func (archive *memoryArchive) OpenRecords(_ context.Context, offload *pb.Offload) func(world.AgentStep) ([]byte, error) {
+func (archive *memoryArchive) OpenRecords(
+	_ context.Context, offload *pb.Offload,
+) func(world.AgentStep) ([]byte, error) {
 	return func(key world.AgentStep) ([]byte, error) {
 		if archive.isDown {
 			return nil, errArchiveDown
@@ -98,7 +100,8 @@ func (test *historyTest) offloadHistory(t *rapid.T, archive *memoryArchive) {
 			if remainingCount--; remainingCount < 0 {
 				return errInterrupted
 			}
-			test.log, test.offloadedStep = append(test.log, command), world.Step(command.GetOffloadRecords().Offload.EndStep-1)
+			test.log = append(test.log, command)
+			test.offloadedStep = world.Step(command.GetOffloadRecords().Offload.EndStep-1)
 			return nil
 		})
 	require.NoError(t, verifyContent(test.store))
@@ -144,7 +147,7 @@ func TestOffloading_ChangesNoReadThroughCrashesAndRewinds(t *testing.T) {
 	})
 }
 
-// openWithHistory has 100 steps of four agents. The first sends a message at step 5, and keeps its private value of then.
+// openWithHistory has 100 steps of four agents. The first sends a message and last changes its private at step 5.
 func openWithHistory(t *testing.T, archive *memoryArchive) (store *Store, manifestKey string) {
 	config, records := makeConfig(vfs.NewMem()), makeSteps(4, 0, 100, 2000)
 	for index := range records {
@@ -162,7 +165,8 @@ func openWithHistory(t *testing.T, archive *memoryArchive) (store *Store, manife
 func TestOffloading_KeepsOnlyTheSourcesAndNeverReportsTheArchiveAsDamage(t *testing.T) {
 	archive := newMemoryArchive()
 	store, key := openWithHistory(t, archive)
-	require.NoError(t, offloadSteps(store, &pb.Offload{EndStep: 64, ManifestKey: key, KeepsSources: true}, acceptCommand))
+	target := &pb.Offload{EndStep: 64, ManifestKey: key, KeepsSources: true}
+	require.NoError(t, offloadSteps(store, target, acceptCommand))
 	require.Equal(t, []world.Step{5, 64}, listStoredSteps(t, store)[:2])
 
 	delete(archive.chains[key], world.AgentStep{Step: 7})
@@ -183,7 +187,8 @@ func TestOffloading_IgnoresACommandOfAnotherOpeningOrVersion(t *testing.T) {
 		func(command *pb.OffloadRecords) { command.Offload.EndStep = 102 },
 	} {
 		store, key := openWithHistory(t, newMemoryArchive())
-		require.ErrorIs(t, offloadSteps(store, &pb.Offload{EndStep: 64, ManifestKey: key}, func(command *pb.Command) error {
+		target := &pb.Offload{EndStep: 64, ManifestKey: key}
+		require.ErrorIs(t, offloadSteps(store, target, func(command *pb.Command) error {
 			change(command.GetOffloadRecords())
 			return nil
 		}), errOffloadOvertaken)

@@ -232,7 +232,8 @@ func (plan *offloadPlan) deleteSteps(end world.Step, sources map[world.Step][]wo
 		if isReplaced {
 			command.EndDeletedStep, command.Records = int32(step+1), append(command.Records, records...)
 		}
-		if err == nil && (!isReplaced || len(command.Records) >= offloadCommandBytes || (index+1)%maxDeletedStepCount == 0) {
+		isFull := len(command.Records) >= offloadCommandBytes || (index+1)%maxDeletedStepCount == 0
+		if err == nil && (!isReplaced || isFull) {
 			err = plan.flushCommand()
 		}
 		if err != nil {
