@@ -134,10 +134,8 @@ func (generation *Generation) FindReopeningAfter(shard int, number uint64) *Reop
 // SumProgress combines the progress of a run's shards.
 func SumProgress(shards []*Progress) *Progress {
 	total := &Progress{MinStep: world.MaxStep, Usage: map[string]float64{}}
-	for index, shard := range shards {
-		if index == 0 || shard.GetOffloadEndStep() < total.OffloadEndStep {
-			total.OffloadEndStep = shard.GetOffloadEndStep()
-		}
+	for _, shard := range shards {
+		total.OffloadEndStep = max(total.OffloadEndStep, shard.GetOffloadEndStep())
 		total.MinStep, total.MaxStep = min(total.MinStep, shard.GetMinStep()), max(total.MaxStep, shard.GetMaxStep())
 		total.SavedSteps += shard.GetSavedSteps()
 		total.IdleSteps += shard.GetIdleSteps()

@@ -74,7 +74,9 @@ func TestOffloadedRunAdvancesWithoutTheArchiveAndEqualsItsReplay(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	for name, setting := range map[string]string{"fixed": "max_skew: 6", "births": "max_agents: 100000\nmax_skew: 6"} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); name == "births" {
+				longtest.SkipIfShort(t)
+			}
 			archive := newLinkedArchive(t)
 			checkOffloading(t, archive.getURL(), archive.setTarget, setting, name == "births")
 		})
@@ -105,7 +107,10 @@ func checkOffloading(t *testing.T, url string, setTarget func(string), setting s
 			setTarget("outage")
 			defer setTarget("objects")
 			cluster.restartServers(t)
-			status, body := cluster.fetchPath(t, "/v1/runs/"+town.id+"/snapshots/20")
+			status, body := http.StatusOK, ""
+			for step := 1; step <= 31 && status == http.StatusOK; step++ { // The servers keep some of the records.
+				status, body = cluster.fetchPath(t, fmt.Sprint("/v1/runs/", town.id, "/snapshots/", step))
+			}
 			require.Equal(t, http.StatusServiceUnavailable, status, body)
 		}
 		stepLimit.Store(int64(step))

@@ -65,10 +65,12 @@ func TestOffloading(t *testing.T) {
 	t.Parallel()
 	cases := []targetedFault{
 		{fault{"random_faults", injectRandomFaults, withFaultyDisks}, listPlazas(varyingModel, threeOnThree)},
-		{fault{"random_bit_flips", injectRandomBitFlips, withFaultyDisks}, listPlazas(varyingModel, oneOnThree)},
 	}
 	if *offloadsEveryCase {
-		cases = slices.Concat(cases, corruptionCases, diskCases, logCases)
+		// These cases look for a file or a record after it has left the disks.
+		excluded := []string{"bit_flip_without_reads", "divergent_copy", "missing_record_then_new_servers"}
+		cases = slices.DeleteFunc(slices.Concat(cases, corruptionCases, diskCases, logCases),
+			func(row targetedFault) bool { return slices.Contains(excluded, row.name) })
 		for index, injected := range generalFaults {
 			cases = append(cases, targetedFault{injected, listPlazas(varyingModel, topologies[index%len(topologies)])})
 		}

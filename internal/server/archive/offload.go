@@ -55,7 +55,7 @@ func (offload *offload) reachTarget(ctx context.Context) (err error) {
 		return err
 	}
 	progress := pb.SumProgress(offload.shards)
-	limit, lowestEnd := offload.limitEnd(progress, world.MaxStep), world.Step(progress.GetOffloadEndStep())
+	limit, lowestEnd := offload.limitEnd(progress, world.MaxStep), offload.getLowestEnd()
 	// A run that is extended gets its records back even if nothing can be offloaded.
 	target := &pb.Offload{KeepsSources: run.IsActive(), ArchiveUrl: offload.URL}
 	if offload.head != nil && lowestEnd < limit {
@@ -84,6 +84,14 @@ func (offload *offload) reachTarget(ctx context.Context) (err error) {
 	return cmp.Or(group.Wait(), err)
 }
 
+func (offload *offload) getLowestEnd() (end world.Step) {
+	end = world.MaxStep + 1
+	for _, shard := range offload.shards {
+		end = min(end, world.Step(shard.GetOffloadEndStep()))
+	}
+	return end
+}
+
 // limitEnd returns the highest end that leaves the run what it needs, if the archive has every step up to archivedStep.
 func (offload *offload) limitEnd(progress *pb.Progress, archivedStep world.Step) world.Step {
 	completeStep := offload.run.GetCompleteStep(progress)
@@ -106,7 +114,7 @@ func (offload *offload) selectSteps(ctx context.Context, progress *pb.Progress, 
 	if err != nil {
 		return err
 	}
-	lowestEnd, dueTime := world.Step(progress.GetOffloadEndStep()), time.Now().Add(-*offload.Retention).UnixMilli()
+	lowestEnd, dueTime := offload.getLowestEnd(), time.Now().Add(-*offload.Retention).UnixMilli()
 	var due []*link
 	for current := head; current != nil && offload.limitEnd(progress, current.minStep) > lowestEnd; {
 		if current.finishTime <= dueTime {
@@ -250,8 +258,8 @@ func (offload *offload) scanChain(
 	if err == nil {
 		err = offload.layout.mergeRecords(ctx, cursors, firstStep, true, visit)
 	}
-	if lost, _ := errors.AsType[bucketError](err); isLost(err) && !slices.ContainsFunc(offload.shards,
-		func(shard *pb.Progress) bool { return owners[lost.key].step < shard.GetOffloadEndStep() }) {
+	lost, _ := errors.AsType[bucketError](err)
+	if isLost(err) && owners[lost.key].step >= pb.SumProgress(offload.shards).GetOffloadEndStep() {
 		offload.damagedLink = owners[lost.key].link
 	}
 	return err

@@ -101,7 +101,7 @@ func (test *historyTest) offloadHistory(t *rapid.T, archive *memoryArchive) {
 				return errInterrupted
 			}
 			test.log = append(test.log, command)
-			test.offloadedStep = world.Step(command.GetOffloadRecords().Offload.EndStep-1)
+			test.offloadedStep = world.Step(command.GetOffloadRecords().Offload.EndStep - 1)
 			return nil
 		})
 	require.NoError(t, verifyContent(test.store))
