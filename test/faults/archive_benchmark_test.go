@@ -25,6 +25,8 @@ import (
 	"outstep/test/faults/history"
 )
 
+const retainedAgentCount = 250
+
 var retainedStepCount = flag.Int("retained-step-count", 1500, "steps in BenchmarkRetention")
 
 // archivedCluster has a model that rewrites privateBytes of hexadecimal digits at each step.
@@ -134,8 +136,8 @@ func BenchmarkArchive(b *testing.B) {
 	}
 }
 
-// BenchmarkRetention runs 1,000 agents that rewrite 10 KB, with an archive and with --retain too. The archive is down
-// for 20 s after four fifths of the run, where "steps/s" and "peak-disk" end. A disk is one server's.
+// BenchmarkRetention runs 250 agents that rewrite 10 KB, with an increment every 2 s, without and with --retain. The
+// archive is down for 10 s after four fifths of the run, where "steps/s" and "peak-disk" end. A disk is one server's.
 // Use -benchtime=1x.
 func BenchmarkRetention(b *testing.B) {
 	for _, flags := range [][]string{nil, {"--retain=0s"}} {
@@ -148,9 +150,10 @@ func BenchmarkRetention(b *testing.B) {
 			}
 			require.NoError(b, os.Mkdir(directory+"/objects", 0o700))
 			setTarget("objects")
-			c := startArchivedCluster(b, 10_000, 100*time.Millisecond, append(flags, "--archive=file://"+archive)...)
+			c := startArchivedCluster(b, 10_000, 50*time.Millisecond,
+				append(flags, "--archive=file://"+archive, `--tuning={"Archive":{"Interval":2000000000}}`)...)
 			measureDisk := func() float64 { return measureMiB(filepath.Dir(c.Servers[0].FindFiles("FORMAT")[0])) }
-			c.submitGrid(1000, *retainedStepCount, "")
+			c.submitGrid(retainedAgentCount, *retainedStepCount, "")
 			startTime, status, peakMiB := time.Now(), c.getStatus(), 0.0
 			for ; int(status.MinStep) < *retainedStepCount*4/5; status = c.getStatus() {
 				peakMiB = max(peakMiB, measureDisk())
@@ -159,8 +162,8 @@ func BenchmarkRetention(b *testing.B) {
 			b.ReportMetric(float64(status.SavedSteps)/time.Since(startTime).Seconds(), "steps/s")
 			b.ReportMetric(peakMiB, "peak-disk-MiB")
 			setTarget("/dev/null")
-			time.Sleep(20 * time.Second)
-			b.ReportMetric(float64(c.getStatus().SavedSteps-status.SavedSteps)/20, "outage-steps/s")
+			time.Sleep(10 * time.Second)
+			b.ReportMetric(float64(c.getStatus().SavedSteps-status.SavedSteps)/10, "outage-steps/s")
 			setTarget("objects")
 			c.runCommand("wait", runID)
 			isStep := func(step *world.Step) bool { return step != nil && int(*step) == *retainedStepCount }
@@ -181,7 +184,8 @@ func (c *archivedCluster) measureReads() {
 	const readCount = 200
 	startTime := time.Now()
 	for range readCount {
-		path := fmt.Sprintf("/v1/runs/%s/agents/a%d/steps/%d", runID, rand.IntN(1000), rand.IntN(*retainedStepCount))
+		path := fmt.Sprintf("/v1/runs/%s/agents/a%d/steps/%d", runID, rand.IntN(retainedAgentCount),
+			rand.IntN(*retainedStepCount))
 		statusCode, body := c.Servers[0].FetchPath(path)
 		require.Equal(c.b, http.StatusOK, statusCode, "%s", body)
 	}
