@@ -87,7 +87,8 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [raft-membership](raft-membership.md): a Raft id for each disk, configuration changes, and losing a majority.
 - [history-integrity](history-integrity.md): never continuing from steps that a rollback discarded.
 - [replica-copies](replica-copies.md): raising the rate of a checkpoint as far as the latency of runs allows.
-- [archive](archive.md): increments of every run in a bucket, and the design for offloading old steps.
+- [archive](archive.md): increments of every run in a bucket, deletions and rollbacks.
+- [offloading](offloading.md): old records as a cache of the archive.
 - [backup](backup.md): copying a run consistently while it advances.
 
 ## Storing and reading records

@@ -25,28 +25,46 @@ A conditional write could have fenced a former leader, but not every S3 server h
 The S3 client is minio-go. The Go CDK would have covered directories too, but brings the whole AWS SDK; a directory takes 50 lines on top of the
 atomic write that backups use. Neither build time was measured.
 
+## Deletion
+
+A deletion used to wait only for a stopped run and a healthy archive, so it lost the last steps of any other.
+
+| Option | Outcome |
+| --- | --- |
+| Pause, wait for the archive, and refuse during an outage | Not built. The id stays taken, and scripts fail for as long as the archive does. |
+| **Hide the run at once, and drop it after its last increment** | One field in the catalog entry, which also carries `--purge`. |
+
+My first version returned at once. `delete` followed by `restore` then took the state before the last increment, and the restored run hid the complete
+one. Both commands now wait. A deleted run may also reach the archive after its successor of the same name, so it takes its deletion's time.
+
+## Rollbacks
+
+After `cluster recover` from a replica at step 9, the leader's next manifest hid a run that the archive had up to step 120. Always following the
+cluster is wrong in that disaster. Always keeping the longer history is wrong only if a rolled-back cluster is lost again before it has caught up, so
+that is the default.
+
+## What the model found
+
+The services of three servers run against a model of the cluster and a bucket with six kinds of fault, in virtual time. The first 60 seeds passed,
+and 8 of 1,500 failed. After a failover, an increment that ended at its size limit voided more of the tail than it replaced, so the archive shrank for a
+while. And a former leader's slow write could land after a purge. The archiver has goroutines, so it is not part of the simulation, and a seed
+fixes its faults but not every interleaving.
+
 ## Costs and limits
+
+`BenchmarkArchive`, one run each, both at once on an overloaded 32-core machine, with one failover in 70 s:
+
+| Record | Archive over one backup | Age of the oldest lost step or input |
+| --- | --- | --- |
+| 200 B | 1.17 | 15 s |
+| 10 KB | 1.00 | 12 s |
 
 - The leader of shard 0 scans and uploads every record. With 12.5 KB records at about 3,500 steps/s, my first version decompressed and compressed them
   again, and that server took 390 µs a step. With the workers' frames it took 203. Each is one run on a loaded machine, where 160 is usual without an archive.
+  Reading each object back came later, and doubles the traffic.
 - Each increment scans the open steps again. A scan that takes the known clocks, as a resumed feed does, would avoid that.
-- Nothing checks an object after it was written, except `restore --check`. A leader notices only a lost newest manifest or a replaced bucket.
+- After its read-back, only `restore --check` and [offloading](offloading.md) check an object. One lost object fails the whole restore of its run.
 - Objects of failed increments and of discarded histories stay.
-- A run that is deleted while it is running, or while the archive is unusable, loses its last steps. Refusing that would keep a full disk full.
 - A restored run is archived again whole, under its new UID.
 - `export` and `verify` restore the whole run first.
-
-## Design of `--retain`, not built
-
-1. **State.** A command on shard 0 records a run's verified manifest and its `offloaded_step`, after the leader has read every object up to that step back.
-2. **What stays.** A record at or below that step stays if a later one refers to it: the source of each agent's `private` with its chain, the source
-   of its idle period, and the senders of undelivered messages. The state at the offloaded step names exactly those, so the command of each shard can
-   derive them, and move them to a bucket of their own with a digest. The steps' buckets are then deleted whole, as by a rewind.
-3. **Space.** The rewriting of sparse blob files, which a deleted run already needs, frees the disk.
-4. **Reads.** `query` sends a scan below `offloaded_step` to the merge of `archive`, which needs the chain's manifests cached on each server. Resolving a
-   first step needs a snapshot, so an increment would add the resolved states of every 256th step. A point read then costs one snapshot and the objects since.
-5. **Rewinds** below that step must fetch the state back, and repairs must not count the missing buckets as lost.
-
-Steps 2 and 5 touch digests and repair, and are the risk. `delete --purge` removes `runs/UID/`, since no other run refers to its objects.
-
-A backup still starts again if its own server fails, or if a failover comes before all agents have passed its last step. One that survives those can use the same ids: the client keeps the blocks up to the last complete step whose id is unchanged.
+- A restart of all servers resets the archive's age.

@@ -1,0 +1,38 @@
+# Offloading old steps
+
+**Problem.** Old runs fill the disks, and a run could not be larger than a server. The [archive](archive.md) has every step, but history is not
+cold: a private value may date from step 0, a delta chain is 96 deep, and an idle step refers to the call before it.
+
+**Decision.** Below an end step, [a shard's records are only a cache](../docs/internals/archive.md#offloading) of the archive.
+
+| Option | Outcome |
+| --- | --- |
+| Answer old reads in `query`, from the archive's merge, with a snapshot of every 256th step | My first design, not built. It needs a second implementation of each read, and the snapshots add bytes. |
+| Replace only the large values by references | Not built. It frees nothing with small records, and `Apply` would read every record. |
+| Keep each step that has a source | Not built. 20,000 agents that rarely change their value could keep 20,000 steps. |
+| Move the sources to a key prefix of their own | Not built. All of step 0 would pass through the log, and repairs would need a new kind of section. |
+| Keep the last 64 steps of a completed run | Not built. Extensions would need no code, but a sweep of short runs would free nothing. |
+| **Look a missing key up in the archive, and keep the sources in place** | One branch in the store's lookup. One command deletes, keeps and fetches back. |
+
+Whole objects of 8 MiB were too coarse for reads: a step lies in up to 64 increments, which would not fit in the cache. So manifests list blocks.
+
+The comparison before a deletion uses content, not history ids, so it also covers a bug in the archiver. It costs a second download of every object.
+
+## What went wrong
+
+- The command's precondition read the lowest clock before the clocks were loaded, so its result depended on a replica's cache. The store's model found that at once.
+- `offloaded_step` was first the lowest among the shards. After an extension it then fell while another shard still needed the archive.
+- With a missing mount, the leader would have archived to its own disk, and then deleted the steps. Most servers must now read the manifest.
+
+## Faults
+
+`go test ./test/faults -run TestOffloading -offload-all` repeats the matrix's cases with `--retain 0s`. I ran those for disks, logs, corruption and crashes for
+13 minutes: 37 passed, 5 had not ended, and 3 failed because they look for a file or record that had been offloaded, so the flag omits them.
+
+## Limits
+
+- Messages, lives and inputs stay, so a run that consists of those still grows on the disks.
+- One lost manifest makes every offloaded step of its run unreadable, and a leader that has cached it does not notice. A second copy of each would fix that.
+- A point read follows a delta chain one block after another. On S3, a deep one can outlast the timeout, and succeeds only when it is repeated.
+- A restore stages the whole run before any of it is offloaded again. It could adopt the chain instead, but a purge would then need reference counts.
+- For an inconsistent run, the status counts the idle steps above an offloaded step wrongly.
