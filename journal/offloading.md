@@ -24,6 +24,22 @@ The comparison before a deletion uses content, not history ids, so it also cover
 - `offloaded_step` was first the lowest among the shards. After an extension it then fell while another shard still needed the archive.
 - With a missing mount, the leader would have archived to its own disk, and then deleted the steps. Most servers must now read the manifest.
 
+## Measurements
+
+`BenchmarkRetention` has 250 agents that rewrite 10 KB for 1,500 steps, on three servers and shards, with an increment every 2 s. One run each, both at once
+on a 32-core machine, with the archive in a directory. The model's latency bounds the rate.
+
+| | Archive only | `--retain 0s` |
+| --- | --- | --- |
+| Steps/s; during an outage of 10 s | 3,412; 3,766 | 3,401; 3,756 |
+| One server's disk, MiB: peak up to step 1,200; at the end | 1,757; 2,121 | 417; 236 |
+| A random point read | 1.7 ms | 3.4 ms |
+| `verify` | 3.6 s | 4.3 s |
+| One server's peak memory, MiB | 1,625 | 1,742 |
+
+The archive took 3,600 MiB, far more than a store. These values are random hexadecimal digits, which the archive and a backup hardly compress.
+A first attempt with 1,000 agents did not end in 290 s on an overloaded machine, and left no output.
+
 ## Faults
 
 `go test ./test/faults -run TestOffloading -offload-all` repeats the matrix's cases with `--retain 0s`. I ran those for disks, logs, corruption and crashes for
