@@ -88,7 +88,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [history-integrity](history-integrity.md): never continuing from steps that a rollback discarded.
 - [replica-copies](replica-copies.md): raising the rate of a checkpoint as far as the latency of runs allows.
 - [archive](archive.md): increments of every run in a bucket, deletions and rollbacks.
-- [offloading](offloading.md): old records as a cache of the archive.
+- [offloading](offloading.md): old records as a cache of the archive; built and withdrawn.
 - [backup](backup.md): copying a run consistently while it advances.
 
 ## Storing and reading records

@@ -63,7 +63,7 @@ fixes its faults but not every interleaving.
   again, and that server took 390 µs a step. With the workers' frames it took 203. Each is one run on a loaded machine, where 160 is usual without an archive.
   Reading each object back came later, and doubles the traffic.
 - Each increment scans the open steps again. A scan that takes the known clocks, as a resumed feed does, would avoid that.
-- After its read-back, only `restore --check` and [offloading](offloading.md) check an object. One lost object fails the whole restore of its run.
+- After its read-back, only `restore --check` checks an object. One lost object fails the whole restore of its run.
 - Objects of failed increments and of discarded histories stay.
 - A restored run is archived again whole, under its new UID.
 - `export` and `verify` restore the whole run first.

@@ -1,9 +1,13 @@
-# Offloading old steps
+# Offloading old steps: built, not adopted yet
 
 **Problem.** Old runs fill the disks, and a run could not be larger than a server. The [archive](archive.md) has every step, but history is not
 cold: a private value may date from step 0, a delta chain is 96 deep, and an idle step refers to the call before it.
 
-**Decision.** Below an end step, [a shard's records are only a cache](../docs/internals/archive.md#offloading) of the archive.
+**State.** Reverting "Withdraw --retain until its tests pass under the race detector" restores the code, its tests and its documents. Two things are open.
+Five concurrent runs of its end-to-end tests under the race detector, and two of its fault case, did not end in 170 s on an overloaded machine. And in one
+of those five, the 503 for a damaged object did not name it: `readShard` reports its last error, which can be that of its own deadline.
+
+**Design.** Below an end step, a shard's records are only a cache of the archive.
 
 | Option | Outcome |
 | --- | --- |

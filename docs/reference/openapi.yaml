@@ -629,7 +629,6 @@ components:
         stalled_seconds: {type: number}
         usage: {type: object, additionalProperties: {type: number}}
         archived_step: {type: [integer, "null"], description: "The archive can restore every step up to this one"}
-        offloaded_step: {type: [integer, "null"], description: "Reading a step up to this one needs the archive"}
         usage_incomplete: {type: boolean, description: "An earlier release limited the run to 256 usage names, which it has reached. An export has all usage."}
         first_step: {type: integer}
         pause_step: {type: integer, description: "The step at which every agent stops, or 0"}

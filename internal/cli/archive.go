@@ -28,7 +28,6 @@ import (
 
 const (
 	archiveVariable   = "OUTSTEP_ARCHIVE"
-	retainVariable    = "OUTSTEP_RETAIN"
 	archiveWriteUsage = "copy every saved step within 60 s to `URL`: file:///SHARED/PATH or s3://BUCKET/PREFIX"
 )
 
@@ -38,8 +37,6 @@ type archiveFlag struct {
 	bucket objectstore.Bucket
 	// prefersLatest is the value of --latest.
 	prefersLatest bool
-	// retention is nil without --retain.
-	retention *time.Duration
 }
 
 func (flag *archiveFlag) register(command *cobra.Command, usage string) {
@@ -50,35 +47,12 @@ func (flag *archiveFlag) register(command *cobra.Command, usage string) {
 	})
 }
 
-// registerWriter is register for a command that starts servers.
-func (flag *archiveFlag) registerWriter(command *cobra.Command, usageSuffix string) {
-	flag.register(command, archiveWriteUsage+usageSuffix)
-	command.Flags().Func("retain", "with --archive, delete each step from the disks `DURATION` after it was archived",
-		func(text string) error {
-			retention, err := time.ParseDuration(text)
-			if flag.retention = &retention; err == nil && retention < 0 {
-				return errors.New("it must not be negative")
-			}
-			return err
-		})
-}
-
-func (flag archiveFlag) checkRetention() error {
-	if flag.retention != nil && flag.bucket == nil {
-		return newInputError("--retain needs --archive")
-	}
-	return nil
-}
-
 // formatArguments returns the flags for a child server.
-func (flag archiveFlag) formatArguments() (arguments []string) {
-	if flag.bucket != nil {
-		arguments = append(arguments, "--archive="+flag.url)
+func (flag archiveFlag) formatArguments() []string {
+	if flag.bucket == nil {
+		return nil
 	}
-	if flag.retention != nil {
-		arguments = append(arguments, "--retain="+flag.retention.String())
-	}
-	return arguments
+	return []string{"--archive=" + flag.url}
 }
 
 // registerArchive follows register, in a command that only reads.

@@ -47,7 +47,7 @@ SIGTERM hands over leadership and stops.`,
 	security.register(command)
 	(*originsFlag)(&config.AllowedOrigins).register(command)
 	var archive archiveFlag
-	archive.registerWriter(command, " (or $"+archiveVariable+")")
+	archive.register(command, archiveWriteUsage+" (or $"+archiveVariable+")")
 	flags := command.Flags()
 	flags.Uint64Var(&config.NodeID, "id", 0, "this server's id `N` in --peers")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "keep this server's replicas in `DIR`")
@@ -95,17 +95,12 @@ SIGTERM hands over leadership and stops.`,
 			return newInputError("--allow-origin needs a token; set %s or --token-file", tokenVariable)
 		}
 		// A local cluster passes the flag on, and the temporary one of a reading command must not write the archive.
-		for name, variable := range map[string]string{"archive": archiveVariable, "retain": retainVariable} {
-			if value := os.Getenv(variable); value != "" && !flags.Changed(name) && !config.IsSupervised {
-				if err := flags.Set(name, value); err != nil {
-					return newInputError("%s: %w", variable, err)
-				}
+		if url := os.Getenv(archiveVariable); url != "" && archive.bucket == nil && !config.IsSupervised {
+			if err := flags.Set("archive", url); err != nil {
+				return newInputError("%s: %w", archiveVariable, err)
 			}
 		}
-		if err := archive.checkRetention(); err != nil {
-			return err
-		}
-		config.Archive, config.ArchiveURL, config.Retention = archive.bucket, archive.url, archive.retention
+		config.Archive = archive.bucket
 		config.SubmitScenario = newScenarioSubmitter(config.Peers[config.NodeID], config.Security)
 		flushLog := logbuffer.Install()
 		defer flushLog()

@@ -101,9 +101,6 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 	if status.ArchivedStep != nil {
 		rows = append(rows, []string{"Archived", fmt.Sprint("up to step ", *status.ArchivedStep)})
 	}
-	if status.OffloadedStep != nil {
-		rows = append(rows, []string{"Offloaded", fmt.Sprint("up to step ", *status.OffloadedStep)})
-	}
 	if status.PauseStep > 0 {
 		rows = append(rows, []string{"Pause step", fmt.Sprint(status.PauseStep)})
 	}

@@ -30,7 +30,7 @@ type localClusterFlags struct {
 func (local *localClusterFlags) register(command *cobra.Command, defaultWorkerCount int) {
 	local.security.register(command)
 	local.origins.register(command)
-	local.archive.registerWriter(command, "")
+	local.archive.register(command, archiveWriteUsage)
 	flags := command.Flags()
 	flags.StringVar(&local.config.Directory, "data-dir", defaultDataDirectory, "keep records and logs in `DIR`")
 	addListenFlag(command, &local.config.Listen)
@@ -41,7 +41,7 @@ func (local *localClusterFlags) register(command *cobra.Command, defaultWorkerCo
 // startServers starts no worker. The caller must stop the cluster. The result has the token in use.
 func (local *localClusterFlags) startServers(ctx context.Context) (*localcluster.Cluster, transport.Security, error) {
 	security, err := local.security.loadSecurity()
-	if err := cmp.Or(err, local.archive.checkRetention(),
+	if err := cmp.Or(err,
 		local.security.checkListener(local.config.Listen),
 		checkRange("workers", local.workerCount, 1, maxWorkerCount),
 		checkRange("slots", local.slotCount, 1, worker.MaxSlotCount),

@@ -48,8 +48,6 @@ type ArchiveManifest struct {
 	IsCatchingUp bool `protobuf:"varint,9,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// Unix milliseconds at which the run's first increment began.
 	CreationTime int64 `protobuf:"varint,10,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"`
-	// Unix milliseconds at which this increment's objects had been read back.
-	FinishTime int64 `protobuf:"varint,142,opt,name=finish_time,json=finishTime,proto3" json:"finish_time,omitempty"`
 	// A chained hash of all archived inputs.
 	InputsDigest uint64 `protobuf:"fixed64,11,opt,name=inputs_digest,json=inputsDigest,proto3" json:"inputs_digest,omitempty"`
 	// Set if the cluster has lost archived steps in a rollback, until it has as many again or is rewound.
@@ -178,13 +176,6 @@ func (x *ArchiveManifest) GetCreationTime() int64 {
 	return 0
 }
 
-func (x *ArchiveManifest) GetFinishTime() int64 {
-	if x != nil {
-		return x.FinishTime
-	}
-	return 0
-}
-
 func (x *ArchiveManifest) GetInputsDigest() uint64 {
 	if x != nil {
 		return x.InputsDigest
@@ -294,8 +285,7 @@ type ArchivedRecords struct {
 	FirstStep  int32                  `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
 	FirstAgent int32                  `protobuf:"varint,3,opt,name=first_agent,json=firstAgent,proto3" json:"first_agent,omitempty"`
 	// The step at which the last record begins.
-	LastStep      int32            `protobuf:"varint,4,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
-	Blocks        []*ArchivedBlock `protobuf:"bytes,140,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	LastStep      int32 `protobuf:"varint,4,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,108 +348,6 @@ func (x *ArchivedRecords) GetLastStep() int32 {
 	return 0
 }
 
-func (x *ArchivedRecords) GetBlocks() []*ArchivedBlock {
-	if x != nil {
-		return x.Blocks
-	}
-	return nil
-}
-
-// ArchivedBlock lets a reader fetch one block of an object.
-type ArchivedBlock struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The keys of its first and last record.
-	FirstStep  int32 `protobuf:"varint,1,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
-	FirstAgent int32 `protobuf:"varint,2,opt,name=first_agent,json=firstAgent,proto3" json:"first_agent,omitempty"`
-	LastStep   int32 `protobuf:"varint,3,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
-	LastAgent  int32 `protobuf:"varint,4,opt,name=last_agent,json=lastAgent,proto3" json:"last_agent,omitempty"`
-	// The position and the XXH64 of its payload.
-	Offset        int32  `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
-	Size          int32  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      uint64 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ArchivedBlock) Reset() {
-	*x = ArchivedBlock{}
-	mi := &file_outstep_v1_archive_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ArchivedBlock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ArchivedBlock) ProtoMessage() {}
-
-func (x *ArchivedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_archive_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ArchivedBlock.ProtoReflect.Descriptor instead.
-func (*ArchivedBlock) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ArchivedBlock) GetFirstStep() int32 {
-	if x != nil {
-		return x.FirstStep
-	}
-	return 0
-}
-
-func (x *ArchivedBlock) GetFirstAgent() int32 {
-	if x != nil {
-		return x.FirstAgent
-	}
-	return 0
-}
-
-func (x *ArchivedBlock) GetLastStep() int32 {
-	if x != nil {
-		return x.LastStep
-	}
-	return 0
-}
-
-func (x *ArchivedBlock) GetLastAgent() int32 {
-	if x != nil {
-		return x.LastAgent
-	}
-	return 0
-}
-
-func (x *ArchivedBlock) GetOffset() int32 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *ArchivedBlock) GetSize() int32 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *ArchivedBlock) GetChecksum() uint64 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why the archive is unusable or behind, or empty.
@@ -474,7 +362,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_outstep_v1_archive_proto_msgTypes[4]
+	mi := &file_outstep_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +374,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_archive_proto_msgTypes[4]
+	mi := &file_outstep_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +387,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveStatus) GetProblem() string {
@@ -537,7 +425,7 @@ type ArchivedStep struct {
 
 func (x *ArchivedStep) Reset() {
 	*x = ArchivedStep{}
-	mi := &file_outstep_v1_archive_proto_msgTypes[5]
+	mi := &file_outstep_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +437,7 @@ func (x *ArchivedStep) String() string {
 func (*ArchivedStep) ProtoMessage() {}
 
 func (x *ArchivedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_archive_proto_msgTypes[5]
+	mi := &file_outstep_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +450,7 @@ func (x *ArchivedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedStep.ProtoReflect.Descriptor instead.
 func (*ArchivedStep) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchivedStep) GetStep() int32 {
@@ -593,56 +481,12 @@ func (x *ArchivedStep) GetDeletionProblem() string {
 	return ""
 }
 
-type CheckObjectRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckObjectRequest) Reset() {
-	*x = CheckObjectRequest{}
-	mi := &file_outstep_v1_archive_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckObjectRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckObjectRequest) ProtoMessage() {}
-
-func (x *CheckObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_archive_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckObjectRequest.ProtoReflect.Descriptor instead.
-func (*CheckObjectRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_archive_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *CheckObjectRequest) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
 var File_outstep_v1_archive_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/archive.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x8c\x06\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xea\x05\n" +
 	"\x0fArchiveManifest\x12\x1d\n" +
 	"\n" +
 	"parent_key\x18\x01 \x01(\tR\tparentKey\x12#\n" +
@@ -657,9 +501,7 @@ const file_outstep_v1_archive_proto_rawDesc = "" +
 	"\rcovered_steps\x18\b \x01(\x03R\fcoveredSteps\x12$\n" +
 	"\x0eis_catching_up\x18\t \x01(\bR\fisCatchingUp\x12#\n" +
 	"\rcreation_time\x18\n" +
-	" \x01(\x03R\fcreationTime\x12 \n" +
-	"\vfinish_time\x18\x8e\x01 \x01(\x03R\n" +
-	"finishTime\x12#\n" +
+	" \x01(\x03R\fcreationTime\x12#\n" +
 	"\rinputs_digest\x18\v \x01(\x06R\finputsDigest\x12A\n" +
 	"\x0elonger_history\x18\x8d\x01 \x01(\v2\x19.outstep.v1.LongerHistoryR\rlongerHistory\x12\x17\n" +
 	"\aid_keys\x18\f \x03(\tR\x06idKeys\x12*\n" +
@@ -670,26 +512,14 @@ const file_outstep_v1_archive_proto_rawDesc = "" +
 	"\arecords\x18\x10 \x03(\v2\x1b.outstep.v1.ArchivedRecordsR\arecords\"M\n" +
 	"\rLongerHistory\x12!\n" +
 	"\fmanifest_key\x18\x01 \x01(\tR\vmanifestKey\x12\x19\n" +
-	"\bmin_step\x18\x02 \x01(\x05R\aminStep\"\xb4\x01\n" +
+	"\bmin_step\x18\x02 \x01(\x05R\aminStep\"\x80\x01\n" +
 	"\x0fArchivedRecords\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x02 \x01(\x05R\tfirstStep\x12\x1f\n" +
 	"\vfirst_agent\x18\x03 \x01(\x05R\n" +
 	"firstAgent\x12\x1b\n" +
-	"\tlast_step\x18\x04 \x01(\x05R\blastStep\x122\n" +
-	"\x06blocks\x18\x8c\x01 \x03(\v2\x19.outstep.v1.ArchivedBlockR\x06blocks\"\xd3\x01\n" +
-	"\rArchivedBlock\x12\x1d\n" +
-	"\n" +
-	"first_step\x18\x01 \x01(\x05R\tfirstStep\x12\x1f\n" +
-	"\vfirst_agent\x18\x02 \x01(\x05R\n" +
-	"firstAgent\x12\x1b\n" +
-	"\tlast_step\x18\x03 \x01(\x05R\blastStep\x12\x1d\n" +
-	"\n" +
-	"last_agent\x18\x04 \x01(\x05R\tlastAgent\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\x05R\x06offset\x12\x12\n" +
-	"\x04size\x18\x06 \x01(\x05R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\a \x01(\x06R\bchecksum\"\xe2\x01\n" +
+	"\tlast_step\x18\x04 \x01(\x05R\blastStep\"\xe2\x01\n" +
 	"\rArchiveStatus\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12+\n" +
 	"\x03age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03age\x127\n" +
@@ -702,9 +532,7 @@ const file_outstep_v1_archive_proto_rawDesc = "" +
 	"\x11rewind_generation\x18\x02 \x01(\x06R\x10rewindGeneration\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18\x03 \x01(\bR\tisLoading\x12*\n" +
-	"\x10deletion_problem\x18\x8c\x01 \x01(\tR\x0fdeletionProblemJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"&\n" +
-	"\x12CheckObjectRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03keyB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x10deletion_problem\x18\x8c\x01 \x01(\tR\x0fdeletionProblemJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06B\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_archive_proto_rawDescOnce sync.Once
@@ -718,34 +546,31 @@ func file_outstep_v1_archive_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_archive_proto_rawDescData
 }
 
-var file_outstep_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_outstep_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_outstep_v1_archive_proto_goTypes = []any{
 	(*ArchiveManifest)(nil),     // 0: outstep.v1.ArchiveManifest
 	(*LongerHistory)(nil),       // 1: outstep.v1.LongerHistory
 	(*ArchivedRecords)(nil),     // 2: outstep.v1.ArchivedRecords
-	(*ArchivedBlock)(nil),       // 3: outstep.v1.ArchivedBlock
-	(*ArchiveStatus)(nil),       // 4: outstep.v1.ArchiveStatus
-	(*ArchivedStep)(nil),        // 5: outstep.v1.ArchivedStep
-	(*CheckObjectRequest)(nil),  // 6: outstep.v1.CheckObjectRequest
-	nil,                         // 7: outstep.v1.ArchiveStatus.RunsEntry
-	(*Run)(nil),                 // 8: outstep.v1.Run
-	(*Progress)(nil),            // 9: outstep.v1.Progress
-	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
+	(*ArchiveStatus)(nil),       // 3: outstep.v1.ArchiveStatus
+	(*ArchivedStep)(nil),        // 4: outstep.v1.ArchivedStep
+	nil,                         // 5: outstep.v1.ArchiveStatus.RunsEntry
+	(*Run)(nil),                 // 6: outstep.v1.Run
+	(*Progress)(nil),            // 7: outstep.v1.Progress
+	(*durationpb.Duration)(nil), // 8: google.protobuf.Duration
 }
 var file_outstep_v1_archive_proto_depIdxs = []int32{
-	8,  // 0: outstep.v1.ArchiveManifest.run:type_name -> outstep.v1.Run
-	9,  // 1: outstep.v1.ArchiveManifest.progress:type_name -> outstep.v1.Progress
-	1,  // 2: outstep.v1.ArchiveManifest.longer_history:type_name -> outstep.v1.LongerHistory
-	2,  // 3: outstep.v1.ArchiveManifest.records:type_name -> outstep.v1.ArchivedRecords
-	3,  // 4: outstep.v1.ArchivedRecords.blocks:type_name -> outstep.v1.ArchivedBlock
-	10, // 5: outstep.v1.ArchiveStatus.age:type_name -> google.protobuf.Duration
-	7,  // 6: outstep.v1.ArchiveStatus.runs:type_name -> outstep.v1.ArchiveStatus.RunsEntry
-	5,  // 7: outstep.v1.ArchiveStatus.RunsEntry.value:type_name -> outstep.v1.ArchivedStep
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6, // 0: outstep.v1.ArchiveManifest.run:type_name -> outstep.v1.Run
+	7, // 1: outstep.v1.ArchiveManifest.progress:type_name -> outstep.v1.Progress
+	1, // 2: outstep.v1.ArchiveManifest.longer_history:type_name -> outstep.v1.LongerHistory
+	2, // 3: outstep.v1.ArchiveManifest.records:type_name -> outstep.v1.ArchivedRecords
+	8, // 4: outstep.v1.ArchiveStatus.age:type_name -> google.protobuf.Duration
+	5, // 5: outstep.v1.ArchiveStatus.runs:type_name -> outstep.v1.ArchiveStatus.RunsEntry
+	4, // 6: outstep.v1.ArchiveStatus.RunsEntry.value:type_name -> outstep.v1.ArchivedStep
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_archive_proto_init() }
@@ -761,7 +586,7 @@ func file_outstep_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_archive_proto_rawDesc), len(file_outstep_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,7 +34,6 @@ type Command struct {
 	//	*Command_PutRoster
 	//	*Command_OpenRun
 	//	*Command_RewindRun
-	//	*Command_OffloadRecords
 	//	*Command_PutLedger
 	//	*Command_PutClusterMap
 	//	*Command_PutToken
@@ -154,15 +153,6 @@ func (x *Command) GetRewindRun() *RewindRun {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_RewindRun); ok {
 			return x.RewindRun
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetOffloadRecords() *OffloadRecords {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_OffloadRecords); ok {
-			return x.OffloadRecords
 		}
 	}
 	return nil
@@ -297,10 +287,6 @@ type Command_RewindRun struct {
 	RewindRun *RewindRun `protobuf:"bytes,8,opt,name=rewind_run,json=rewindRun,proto3,oneof"`
 }
 
-type Command_OffloadRecords struct {
-	OffloadRecords *OffloadRecords `protobuf:"bytes,140,opt,name=offload_records,json=offloadRecords,proto3,oneof"`
-}
-
 type Command_PutLedger struct {
 	// Shard 0 only.
 	PutLedger *PutLedger `protobuf:"bytes,9,opt,name=put_ledger,json=putLedger,proto3,oneof"`
@@ -362,8 +348,6 @@ func (*Command_PutRoster) isCommand_Kind() {}
 func (*Command_OpenRun) isCommand_Kind() {}
 
 func (*Command_RewindRun) isCommand_Kind() {}
-
-func (*Command_OffloadRecords) isCommand_Kind() {}
 
 func (*Command_PutLedger) isCommand_Kind() {}
 
@@ -1447,215 +1431,12 @@ func (x *Roster) GetGroups() []*Group {
 	return nil
 }
 
-// Offload says which of a run's steps a shard reads from the archive. See docs/internals/archive.md.
-type Offload struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shard may lack any record below this step. 0 means none.
-	EndStep int32 `protobuf:"varint,1,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`
-	// The chain that ends with this manifest has all of those.
-	ArchiveUrl  string `protobuf:"bytes,2,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
-	ManifestKey string `protobuf:"bytes,3,opt,name=manifest_key,json=manifestKey,proto3" json:"manifest_key,omitempty"`
-	// The shard keeps the records below end_step that later ones refer to.
-	KeepsSources bool `protobuf:"varint,4,opt,name=keeps_sources,json=keepsSources,proto3" json:"keeps_sources,omitempty"`
-	// It has all of those, and has deleted the others.
-	IsSettled bool `protobuf:"varint,5,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
-	// Random, and different after each change.
-	Version uint64 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"`
-	// The highest end_step so far. Replicas with different versions have the same records from there on.
-	HighestEndStep int32 `protobuf:"varint,7,opt,name=highest_end_step,json=highestEndStep,proto3" json:"highest_end_step,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Offload) Reset() {
-	*x = Offload{}
-	mi := &file_outstep_v1_command_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Offload) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Offload) ProtoMessage() {}
-
-func (x *Offload) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Offload.ProtoReflect.Descriptor instead.
-func (*Offload) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *Offload) GetEndStep() int32 {
-	if x != nil {
-		return x.EndStep
-	}
-	return 0
-}
-
-func (x *Offload) GetArchiveUrl() string {
-	if x != nil {
-		return x.ArchiveUrl
-	}
-	return ""
-}
-
-func (x *Offload) GetManifestKey() string {
-	if x != nil {
-		return x.ManifestKey
-	}
-	return ""
-}
-
-func (x *Offload) GetKeepsSources() bool {
-	if x != nil {
-		return x.KeepsSources
-	}
-	return false
-}
-
-func (x *Offload) GetIsSettled() bool {
-	if x != nil {
-		return x.IsSettled
-	}
-	return false
-}
-
-func (x *Offload) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Offload) GetHighestEndStep() int32 {
-	if x != nil {
-		return x.HighestEndStep
-	}
-	return 0
-}
-
-// OffloadRecords deletes the records of some steps, then adds records, and replaces the run's Offload. It does nothing
-// unless the run has this generation, reopening number and previous version.
-type OffloadRecords struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	RunUid          uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
-	Generation      uint64                 `protobuf:"fixed64,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	ReopeningNumber uint64                 `protobuf:"varint,3,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
-	PreviousVersion uint64                 `protobuf:"fixed64,4,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
-	Offload         *Offload               `protobuf:"bytes,5,opt,name=offload,proto3" json:"offload,omitempty"`
-	// The end is exclusive. Neither these steps nor the records reach offload.end_step.
-	FirstDeletedStep int32 `protobuf:"varint,6,opt,name=first_deleted_step,json=firstDeletedStep,proto3" json:"first_deleted_step,omitempty"`
-	EndDeletedStep   int32 `protobuf:"varint,7,opt,name=end_deleted_step,json=endDeletedStep,proto3" json:"end_deleted_step,omitempty"`
-	// Encodings of world.Record that the shard then lacks.
-	Records       []byte `protobuf:"bytes,8,opt,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OffloadRecords) Reset() {
-	*x = OffloadRecords{}
-	mi := &file_outstep_v1_command_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OffloadRecords) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OffloadRecords) ProtoMessage() {}
-
-func (x *OffloadRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OffloadRecords.ProtoReflect.Descriptor instead.
-func (*OffloadRecords) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *OffloadRecords) GetRunUid() uint64 {
-	if x != nil {
-		return x.RunUid
-	}
-	return 0
-}
-
-func (x *OffloadRecords) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *OffloadRecords) GetReopeningNumber() uint64 {
-	if x != nil {
-		return x.ReopeningNumber
-	}
-	return 0
-}
-
-func (x *OffloadRecords) GetPreviousVersion() uint64 {
-	if x != nil {
-		return x.PreviousVersion
-	}
-	return 0
-}
-
-func (x *OffloadRecords) GetOffload() *Offload {
-	if x != nil {
-		return x.Offload
-	}
-	return nil
-}
-
-func (x *OffloadRecords) GetFirstDeletedStep() int32 {
-	if x != nil {
-		return x.FirstDeletedStep
-	}
-	return 0
-}
-
-func (x *OffloadRecords) GetEndDeletedStep() int32 {
-	if x != nil {
-		return x.EndDeletedStep
-	}
-	return 0
-}
-
-func (x *OffloadRecords) GetRecords() []byte {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
 var File_outstep_v1_command_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x16outstep/v1/group.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/token.proto\"\x9e\b\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x16outstep/v1/group.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/token.proto\"\xd6\a\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -1667,8 +1448,7 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"put_roster\x18\x06 \x01(\v2\x12.outstep.v1.RosterH\x00R\tputRoster\x120\n" +
 	"\bopen_run\x18\a \x01(\v2\x13.outstep.v1.OpenRunH\x00R\aopenRun\x126\n" +
 	"\n" +
-	"rewind_run\x18\b \x01(\v2\x15.outstep.v1.RewindRunH\x00R\trewindRun\x12F\n" +
-	"\x0foffload_records\x18\x8c\x01 \x01(\v2\x1a.outstep.v1.OffloadRecordsH\x00R\x0eoffloadRecords\x126\n" +
+	"rewind_run\x18\b \x01(\v2\x15.outstep.v1.RewindRunH\x00R\trewindRun\x126\n" +
 	"\n" +
 	"put_ledger\x18\t \x01(\v2\x15.outstep.v1.PutLedgerH\x00R\tputLedger\x12@\n" +
 	"\x0fput_cluster_map\x18\n" +
@@ -1781,28 +1561,7 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\fstandby_runs\x18\x02 \x03(\v2\x0f.outstep.v1.RunR\vstandbyRuns\x120\n" +
 	"\x14deleted_request_keys\x18\x03 \x03(\x06R\x12deletedRequestKeys\x129\n" +
 	"\fworker_lists\x18Z \x03(\v2\x16.outstep.v1.WorkerListR\vworkerLists\x12)\n" +
-	"\x06groups\x18[ \x03(\v2\x11.outstep.v1.GroupR\x06groups\"\xf0\x01\n" +
-	"\aOffload\x12\x19\n" +
-	"\bend_step\x18\x01 \x01(\x05R\aendStep\x12\x1f\n" +
-	"\varchive_url\x18\x02 \x01(\tR\n" +
-	"archiveUrl\x12!\n" +
-	"\fmanifest_key\x18\x03 \x01(\tR\vmanifestKey\x12#\n" +
-	"\rkeeps_sources\x18\x04 \x01(\bR\fkeepsSources\x12\x1d\n" +
-	"\n" +
-	"is_settled\x18\x05 \x01(\bR\tisSettled\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x06R\aversion\x12(\n" +
-	"\x10highest_end_step\x18\a \x01(\x05R\x0ehighestEndStep\"\xc0\x02\n" +
-	"\x0eOffloadRecords\x12\x17\n" +
-	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x06R\n" +
-	"generation\x12)\n" +
-	"\x10reopening_number\x18\x03 \x01(\x04R\x0freopeningNumber\x12)\n" +
-	"\x10previous_version\x18\x04 \x01(\x06R\x0fpreviousVersion\x12-\n" +
-	"\aoffload\x18\x05 \x01(\v2\x13.outstep.v1.OffloadR\aoffload\x12,\n" +
-	"\x12first_deleted_step\x18\x06 \x01(\x05R\x10firstDeletedStep\x12(\n" +
-	"\x10end_deleted_step\x18\a \x01(\x05R\x0eendDeletedStep\x12\x18\n" +
-	"\arecords\x18\b \x01(\fR\arecordsB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x06groups\x18[ \x03(\v2\x11.outstep.v1.GroupR\x06groupsB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_command_proto_rawDescOnce sync.Once
@@ -1816,71 +1575,67 @@ func file_outstep_v1_command_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_command_proto_rawDescData
 }
 
-var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_outstep_v1_command_proto_goTypes = []any{
-	(*Command)(nil),        // 0: outstep.v1.Command
-	(*DigestSum)(nil),      // 1: outstep.v1.DigestSum
-	(*PutLedger)(nil),      // 2: outstep.v1.PutLedger
-	(*SaveRecords)(nil),    // 3: outstep.v1.SaveRecords
-	(*RecordBatch)(nil),    // 4: outstep.v1.RecordBatch
-	(*CreateRun)(nil),      // 5: outstep.v1.CreateRun
-	(*CloseRun)(nil),       // 6: outstep.v1.CloseRun
-	(*PutReuseStep)(nil),   // 7: outstep.v1.PutReuseStep
-	(*StageAgents)(nil),    // 8: outstep.v1.StageAgents
-	(*OpenRun)(nil),        // 9: outstep.v1.OpenRun
-	(*PutReopenings)(nil),  // 10: outstep.v1.PutReopenings
-	(*RewindRun)(nil),      // 11: outstep.v1.RewindRun
-	(*Generation)(nil),     // 12: outstep.v1.Generation
-	(*Reopening)(nil),      // 13: outstep.v1.Reopening
-	(*Lineage)(nil),        // 14: outstep.v1.Lineage
-	(*Roster)(nil),         // 15: outstep.v1.Roster
-	(*Offload)(nil),        // 16: outstep.v1.Offload
-	(*OffloadRecords)(nil), // 17: outstep.v1.OffloadRecords
-	(*Run)(nil),            // 18: outstep.v1.Run
-	(*ClusterMap)(nil),     // 19: outstep.v1.ClusterMap
-	(*Token)(nil),          // 20: outstep.v1.Token
-	(*PutInputs)(nil),      // 21: outstep.v1.PutInputs
-	(*Ledger)(nil),         // 22: outstep.v1.Ledger
-	(*Message)(nil),        // 23: outstep.v1.Message
-	(*WorkerList)(nil),     // 24: outstep.v1.WorkerList
-	(*Group)(nil),          // 25: outstep.v1.Group
+	(*Command)(nil),       // 0: outstep.v1.Command
+	(*DigestSum)(nil),     // 1: outstep.v1.DigestSum
+	(*PutLedger)(nil),     // 2: outstep.v1.PutLedger
+	(*SaveRecords)(nil),   // 3: outstep.v1.SaveRecords
+	(*RecordBatch)(nil),   // 4: outstep.v1.RecordBatch
+	(*CreateRun)(nil),     // 5: outstep.v1.CreateRun
+	(*CloseRun)(nil),      // 6: outstep.v1.CloseRun
+	(*PutReuseStep)(nil),  // 7: outstep.v1.PutReuseStep
+	(*StageAgents)(nil),   // 8: outstep.v1.StageAgents
+	(*OpenRun)(nil),       // 9: outstep.v1.OpenRun
+	(*PutReopenings)(nil), // 10: outstep.v1.PutReopenings
+	(*RewindRun)(nil),     // 11: outstep.v1.RewindRun
+	(*Generation)(nil),    // 12: outstep.v1.Generation
+	(*Reopening)(nil),     // 13: outstep.v1.Reopening
+	(*Lineage)(nil),       // 14: outstep.v1.Lineage
+	(*Roster)(nil),        // 15: outstep.v1.Roster
+	(*Run)(nil),           // 16: outstep.v1.Run
+	(*ClusterMap)(nil),    // 17: outstep.v1.ClusterMap
+	(*Token)(nil),         // 18: outstep.v1.Token
+	(*PutInputs)(nil),     // 19: outstep.v1.PutInputs
+	(*Ledger)(nil),        // 20: outstep.v1.Ledger
+	(*Message)(nil),       // 21: outstep.v1.Message
+	(*WorkerList)(nil),    // 22: outstep.v1.WorkerList
+	(*Group)(nil),         // 23: outstep.v1.Group
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
 	3,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
 	5,  // 1: outstep.v1.Command.create_run:type_name -> outstep.v1.CreateRun
 	8,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
-	18, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
+	16, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
 	15, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
 	9,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
 	11, // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
-	17, // 7: outstep.v1.Command.offload_records:type_name -> outstep.v1.OffloadRecords
-	2,  // 8: outstep.v1.Command.put_ledger:type_name -> outstep.v1.PutLedger
-	19, // 9: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
-	20, // 10: outstep.v1.Command.put_token:type_name -> outstep.v1.Token
-	10, // 11: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
-	7,  // 12: outstep.v1.Command.put_reuse_step:type_name -> outstep.v1.PutReuseStep
-	21, // 13: outstep.v1.Command.put_inputs:type_name -> outstep.v1.PutInputs
-	1,  // 14: outstep.v1.Command.confirm_digests:type_name -> outstep.v1.DigestSum
-	6,  // 15: outstep.v1.Command.close_run:type_name -> outstep.v1.CloseRun
-	22, // 16: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
-	4,  // 17: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
-	4,  // 18: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	23, // 19: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
-	12, // 20: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
-	13, // 21: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
-	12, // 22: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
-	13, // 23: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
-	13, // 24: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
-	12, // 25: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	18, // 26: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	24, // 27: outstep.v1.Roster.worker_lists:type_name -> outstep.v1.WorkerList
-	25, // 28: outstep.v1.Roster.groups:type_name -> outstep.v1.Group
-	16, // 29: outstep.v1.OffloadRecords.offload:type_name -> outstep.v1.Offload
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	2,  // 7: outstep.v1.Command.put_ledger:type_name -> outstep.v1.PutLedger
+	17, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
+	18, // 9: outstep.v1.Command.put_token:type_name -> outstep.v1.Token
+	10, // 10: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
+	7,  // 11: outstep.v1.Command.put_reuse_step:type_name -> outstep.v1.PutReuseStep
+	19, // 12: outstep.v1.Command.put_inputs:type_name -> outstep.v1.PutInputs
+	1,  // 13: outstep.v1.Command.confirm_digests:type_name -> outstep.v1.DigestSum
+	6,  // 14: outstep.v1.Command.close_run:type_name -> outstep.v1.CloseRun
+	20, // 15: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
+	4,  // 16: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
+	4,  // 17: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
+	21, // 18: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
+	12, // 19: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	13, // 20: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
+	12, // 21: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	13, // 22: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
+	13, // 23: outstep.v1.Generation.branch_points:type_name -> outstep.v1.Reopening
+	12, // 24: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	16, // 25: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	22, // 26: outstep.v1.Roster.worker_lists:type_name -> outstep.v1.WorkerList
+	23, // 27: outstep.v1.Roster.groups:type_name -> outstep.v1.Group
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -1903,7 +1658,6 @@ func file_outstep_v1_command_proto_init() {
 		(*Command_PutRoster)(nil),
 		(*Command_OpenRun)(nil),
 		(*Command_RewindRun)(nil),
-		(*Command_OffloadRecords)(nil),
 		(*Command_PutLedger)(nil),
 		(*Command_PutClusterMap)(nil),
 		(*Command_PutToken)(nil),
@@ -1921,7 +1675,7 @@ func file_outstep_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_command_proto_rawDesc), len(file_outstep_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -135,7 +135,6 @@ func (generation *Generation) FindReopeningAfter(shard int, number uint64) *Reop
 func SumProgress(shards []*Progress) *Progress {
 	total := &Progress{MinStep: world.MaxStep, Usage: map[string]float64{}}
 	for _, shard := range shards {
-		total.OffloadEndStep = max(total.OffloadEndStep, shard.GetOffloadEndStep())
 		total.MinStep, total.MaxStep = min(total.MinStep, shard.GetMinStep()), max(total.MaxStep, shard.GetMaxStep())
 		total.SavedSteps += shard.GetSavedSteps()
 		total.IdleSteps += shard.GetIdleSteps()

@@ -594,9 +594,6 @@ type Progress struct {
 	Lineage *Lineage `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The part of saved_steps that is idle.
 	IdleSteps int64 `protobuf:"varint,9,opt,name=idle_steps,json=idleSteps,proto3" json:"idle_steps,omitempty"`
-	// Offload.end_step. Only GetProgress also sets offload.
-	OffloadEndStep int32    `protobuf:"varint,140,opt,name=offload_end_step,json=offloadEndStep,proto3" json:"offload_end_step,omitempty"`
-	Offload        *Offload `protobuf:"bytes,141,opt,name=offload,proto3" json:"offload,omitempty"`
 	// The part of saved_steps whose response was taken from another run.
 	ReusedSteps int64 `protobuf:"varint,15,opt,name=reused_steps,json=reusedSteps,proto3" json:"reused_steps,omitempty"`
 	// The saved first records of children, which saved_steps excludes, and the saved last records of removed agents.
@@ -722,20 +719,6 @@ func (x *Progress) GetIdleSteps() int64 {
 		return x.IdleSteps
 	}
 	return 0
-}
-
-func (x *Progress) GetOffloadEndStep() int32 {
-	if x != nil {
-		return x.OffloadEndStep
-	}
-	return 0
-}
-
-func (x *Progress) GetOffload() *Offload {
-	if x != nil {
-		return x.Offload
-	}
-	return nil
 }
 
 func (x *Progress) GetReusedSteps() int64 {
@@ -2096,76 +2079,6 @@ func (x *NodeStatus) GetReadDelayNanoseconds() int64 {
 	return 0
 }
 
-type OffloadRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Run   *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	// The opening under which the archive was compared with the shard.
-	Generation      uint64 `protobuf:"fixed64,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	ReopeningNumber uint64 `protobuf:"varint,3,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
-	// Only its first four fields count. One that lowers end_step needs no manifest.
-	Target        *Offload `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OffloadRequest) Reset() {
-	*x = OffloadRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OffloadRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OffloadRequest) ProtoMessage() {}
-
-func (x *OffloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OffloadRequest.ProtoReflect.Descriptor instead.
-func (*OffloadRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *OffloadRequest) GetRun() *ShardRun {
-	if x != nil {
-		return x.Run
-	}
-	return nil
-}
-
-func (x *OffloadRequest) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *OffloadRequest) GetReopeningNumber() uint64 {
-	if x != nil {
-		return x.ReopeningNumber
-	}
-	return 0
-}
-
-func (x *OffloadRequest) GetTarget() *Offload {
-	if x != nil {
-		return x.Target
-	}
-	return nil
-}
-
 var File_outstep_v1_shard_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_shard_proto_rawDesc = "" +
@@ -2208,7 +2121,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\x12!\n" +
 	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\x12\x1f\n" +
 	"\vallow_stale\x18\x06 \x01(\bR\n" +
-	"allowStale\"\xa1\x06\n" +
+	"allowStale\"\xc6\x05\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +
@@ -2226,9 +2139,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\rrewound_steps\x18\a \x01(\x03R\frewoundSteps\x12-\n" +
 	"\alineage\x18\b \x01(\v2\x13.outstep.v1.LineageR\alineage\x12\x1d\n" +
 	"\n" +
-	"idle_steps\x18\t \x01(\x03R\tidleSteps\x12)\n" +
-	"\x10offload_end_step\x18\x8c\x01 \x01(\x05R\x0eoffloadEndStep\x12.\n" +
-	"\aoffload\x18\x8d\x01 \x01(\v2\x13.outstep.v1.OffloadR\aoffload\x12!\n" +
+	"idle_steps\x18\t \x01(\x03R\tidleSteps\x12!\n" +
 	"\freused_steps\x18\x0f \x01(\x03R\vreusedSteps\x12\x1f\n" +
 	"\vbirth_count\x18< \x01(\x05R\n" +
 	"birthCount\x12#\n" +
@@ -2367,14 +2278,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12&\n" +
 	"\x0ffree_disk_bytes\x18\x03 \x01(\x04R\rfreeDiskBytes\x12(\n" +
 	"\x10total_disk_bytes\x18\x04 \x01(\x04R\x0etotalDiskBytes\x124\n" +
-	"\x16read_delay_nanoseconds\x18\b \x01(\x03R\x14readDelayNanoseconds\"\xb0\x01\n" +
-	"\x0eOffloadRequest\x12&\n" +
-	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x06R\n" +
-	"generation\x12)\n" +
-	"\x10reopening_number\x18\x03 \x01(\x04R\x0freopeningNumber\x12+\n" +
-	"\x06target\x18\x04 \x01(\v2\x13.outstep.v1.OffloadR\x06targetB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x16read_delay_nanoseconds\x18\b \x01(\x03R\x14readDelayNanosecondsB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_shard_proto_rawDescOnce sync.Once
@@ -2388,7 +2292,7 @@ func file_outstep_v1_shard_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_shard_proto_rawDescData
 }
 
-var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_outstep_v1_shard_proto_goTypes = []any{
 	(*ProposeRequest)(nil),       // 0: outstep.v1.ProposeRequest
 	(*SaveRequest)(nil),          // 1: outstep.v1.SaveRequest
@@ -2418,59 +2322,54 @@ var file_outstep_v1_shard_proto_goTypes = []any{
 	(*ClusterEvidence)(nil),      // 25: outstep.v1.ClusterEvidence
 	(*ShardRoute)(nil),           // 26: outstep.v1.ShardRoute
 	(*NodeStatus)(nil),           // 27: outstep.v1.NodeStatus
-	(*OffloadRequest)(nil),       // 28: outstep.v1.OffloadRequest
-	nil,                          // 29: outstep.v1.Progress.UsageEntry
-	nil,                          // 30: outstep.v1.FetchValuesResponse.ChainsEntry
-	nil,                          // 31: outstep.v1.Routing.CommitsEntry
-	nil,                          // 32: outstep.v1.ClusterEvidence.CommitsEntry
-	(*Command)(nil),              // 33: outstep.v1.Command
-	(*RecordBatch)(nil),          // 34: outstep.v1.RecordBatch
-	(*Run)(nil),                  // 35: outstep.v1.Run
-	(*durationpb.Duration)(nil),  // 36: google.protobuf.Duration
-	(*Lineage)(nil),              // 37: outstep.v1.Lineage
-	(*Offload)(nil),              // 38: outstep.v1.Offload
-	(*InputProgress)(nil),        // 39: outstep.v1.InputProgress
-	(*MailboxKey)(nil),           // 40: outstep.v1.MailboxKey
-	(*Server)(nil),               // 41: outstep.v1.Server
+	nil,                          // 28: outstep.v1.Progress.UsageEntry
+	nil,                          // 29: outstep.v1.FetchValuesResponse.ChainsEntry
+	nil,                          // 30: outstep.v1.Routing.CommitsEntry
+	nil,                          // 31: outstep.v1.ClusterEvidence.CommitsEntry
+	(*Command)(nil),              // 32: outstep.v1.Command
+	(*RecordBatch)(nil),          // 33: outstep.v1.RecordBatch
+	(*Run)(nil),                  // 34: outstep.v1.Run
+	(*durationpb.Duration)(nil),  // 35: google.protobuf.Duration
+	(*Lineage)(nil),              // 36: outstep.v1.Lineage
+	(*InputProgress)(nil),        // 37: outstep.v1.InputProgress
+	(*MailboxKey)(nil),           // 38: outstep.v1.MailboxKey
+	(*Server)(nil),               // 39: outstep.v1.Server
 }
 var file_outstep_v1_shard_proto_depIdxs = []int32{
-	33, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
-	34, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
-	35, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
+	32, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
+	33, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
+	34, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
 	6,  // 3: outstep.v1.GetProgressRequest.run:type_name -> outstep.v1.ShardRun
-	36, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
-	29, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
-	37, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
-	38, // 7: outstep.v1.Progress.offload:type_name -> outstep.v1.Offload
-	39, // 8: outstep.v1.Progress.inputs:type_name -> outstep.v1.InputProgress
-	6,  // 9: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
-	36, // 10: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
-	6,  // 11: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
-	6,  // 12: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
-	13, // 13: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
-	30, // 14: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
-	6,  // 15: outstep.v1.ReadMessagesRequest.run:type_name -> outstep.v1.ShardRun
-	40, // 16: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
-	6,  // 17: outstep.v1.FindChildrenRequest.run:type_name -> outstep.v1.ShardRun
-	6,  // 18: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
-	36, // 19: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
-	9,  // 20: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
-	40, // 21: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
-	26, // 22: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
-	41, // 23: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
-	31, // 24: outstep.v1.Routing.commits:type_name -> outstep.v1.Routing.CommitsEntry
-	32, // 25: outstep.v1.ClusterEvidence.commits:type_name -> outstep.v1.ClusterEvidence.CommitsEntry
-	23, // 26: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	6,  // 27: outstep.v1.OffloadRequest.run:type_name -> outstep.v1.ShardRun
-	38, // 28: outstep.v1.OffloadRequest.target:type_name -> outstep.v1.Offload
-	15, // 29: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
-	24, // 30: outstep.v1.Routing.CommitsEntry.value:type_name -> outstep.v1.LogPosition
-	24, // 31: outstep.v1.ClusterEvidence.CommitsEntry.value:type_name -> outstep.v1.LogPosition
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	35, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
+	28, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
+	36, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
+	37, // 7: outstep.v1.Progress.inputs:type_name -> outstep.v1.InputProgress
+	6,  // 8: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
+	35, // 9: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
+	6,  // 10: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
+	6,  // 11: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
+	13, // 12: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
+	29, // 13: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
+	6,  // 14: outstep.v1.ReadMessagesRequest.run:type_name -> outstep.v1.ShardRun
+	38, // 15: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
+	6,  // 16: outstep.v1.FindChildrenRequest.run:type_name -> outstep.v1.ShardRun
+	6,  // 17: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
+	35, // 18: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
+	9,  // 19: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
+	38, // 20: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
+	26, // 21: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
+	39, // 22: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
+	30, // 23: outstep.v1.Routing.commits:type_name -> outstep.v1.Routing.CommitsEntry
+	31, // 24: outstep.v1.ClusterEvidence.commits:type_name -> outstep.v1.ClusterEvidence.CommitsEntry
+	23, // 25: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
+	15, // 26: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
+	24, // 27: outstep.v1.Routing.CommitsEntry.value:type_name -> outstep.v1.LogPosition
+	24, // 28: outstep.v1.ClusterEvidence.CommitsEntry.value:type_name -> outstep.v1.LogPosition
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_shard_proto_init() }
@@ -2490,7 +2389,7 @@ func file_outstep_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_shard_proto_rawDesc), len(file_outstep_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -177,7 +177,6 @@ type StoredRun struct {
 	ReuseGeneration uint64 `protobuf:"fixed64,61,opt,name=reuse_generation,json=reuseGeneration,proto3" json:"reuse_generation,omitempty"`
 	// Rewinds have deleted only keys of these steps. Absent if there was none, or if an earlier format applied one.
 	DiscardedSteps *StepRange `protobuf:"bytes,5,opt,name=discarded_steps,json=discardedSteps,proto3" json:"discarded_steps,omitempty"`
-	Offload        *Offload   `protobuf:"bytes,140,opt,name=offload,proto3" json:"offload,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -261,13 +260,6 @@ func (x *StoredRun) GetDiscardedSteps() *StepRange {
 	return nil
 }
 
-func (x *StoredRun) GetOffload() *Offload {
-	if x != nil {
-		return x.Offload
-	}
-	return nil
-}
-
 // StepRange includes both bounds.
 type StepRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +329,7 @@ const file_outstep_v1_store_proto_rawDesc = "" +
 	"\x10digest_migration\x18\x06 \x01(\v2\x1b.outstep.v1.DigestMigrationR\x0fdigestMigration\"L\n" +
 	"\x0fDigestMigration\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12!\n" +
-	"\fhas_majority\x18x \x01(\bR\vhasMajority\"\xf8\x02\n" +
+	"\fhas_majority\x18x \x01(\bR\vhasMajority\"\xc8\x02\n" +
 	"\tStoredRun\x125\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x15.outstep.v1.CreateRunR\n" +
@@ -348,8 +340,7 @@ const file_outstep_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"reuse_step\x18< \x01(\x05R\treuseStep\x12)\n" +
 	"\x10reuse_generation\x18= \x01(\x06R\x0freuseGeneration\x12>\n" +
-	"\x0fdiscarded_steps\x18\x05 \x01(\v2\x15.outstep.v1.StepRangeR\x0ediscardedSteps\x12.\n" +
-	"\aoffload\x18\x8c\x01 \x01(\v2\x13.outstep.v1.OffloadR\aoffload\"5\n" +
+	"\x0fdiscarded_steps\x18\x05 \x01(\v2\x15.outstep.v1.StepRangeR\x0ediscardedSteps\"5\n" +
 	"\tStepRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x05R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x05R\x04lastB\x15Z\x13outstep/internal/pbb\x06proto3"
@@ -374,19 +365,17 @@ var file_outstep_v1_store_proto_goTypes = []any{
 	(*StepRange)(nil),       // 3: outstep.v1.StepRange
 	(*CreateRun)(nil),       // 4: outstep.v1.CreateRun
 	(*Progress)(nil),        // 5: outstep.v1.Progress
-	(*Offload)(nil),         // 6: outstep.v1.Offload
 }
 var file_outstep_v1_store_proto_depIdxs = []int32{
 	1, // 0: outstep.v1.StoreHeader.digest_migration:type_name -> outstep.v1.DigestMigration
 	4, // 1: outstep.v1.StoredRun.definition:type_name -> outstep.v1.CreateRun
 	5, // 2: outstep.v1.StoredRun.progress:type_name -> outstep.v1.Progress
 	3, // 3: outstep.v1.StoredRun.discarded_steps:type_name -> outstep.v1.StepRange
-	6, // 4: outstep.v1.StoredRun.offload:type_name -> outstep.v1.Offload
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_store_proto_init() }

@@ -27,23 +27,19 @@ var File_outstep_v1_archive_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_archive_service_proto_rawDesc = "" +
 	"\n" +
 	" outstep/v1/archive_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/archive.proto2\x9e\x01\n" +
+	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/archive.proto2W\n" +
 	"\x0eArchiveService\x12E\n" +
-	"\x10GetArchiveStatus\x12\x16.google.protobuf.Empty\x1a\x19.outstep.v1.ArchiveStatus\x12E\n" +
-	"\vCheckObject\x12\x1e.outstep.v1.CheckObjectRequest\x1a\x16.google.protobuf.EmptyB\x16Z\x14outstep/internal/rpcb\x06proto3"
+	"\x10GetArchiveStatus\x12\x16.google.protobuf.Empty\x1a\x19.outstep.v1.ArchiveStatusB\x16Z\x14outstep/internal/rpcb\x06proto3"
 
 var file_outstep_v1_archive_service_proto_goTypes = []any{
-	(*emptypb.Empty)(nil),         // 0: google.protobuf.Empty
-	(*pb.CheckObjectRequest)(nil), // 1: outstep.v1.CheckObjectRequest
-	(*pb.ArchiveStatus)(nil),      // 2: outstep.v1.ArchiveStatus
+	(*emptypb.Empty)(nil),    // 0: google.protobuf.Empty
+	(*pb.ArchiveStatus)(nil), // 1: outstep.v1.ArchiveStatus
 }
 var file_outstep_v1_archive_service_proto_depIdxs = []int32{
 	0, // 0: outstep.v1.ArchiveService.GetArchiveStatus:input_type -> google.protobuf.Empty
-	1, // 1: outstep.v1.ArchiveService.CheckObject:input_type -> outstep.v1.CheckObjectRequest
-	2, // 2: outstep.v1.ArchiveService.GetArchiveStatus:output_type -> outstep.v1.ArchiveStatus
-	0, // 3: outstep.v1.ArchiveService.CheckObject:output_type -> google.protobuf.Empty
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	1, // 1: outstep.v1.ArchiveService.GetArchiveStatus:output_type -> outstep.v1.ArchiveStatus
+	1, // [1:2] is the sub-list for method output_type
+	0, // [0:1] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

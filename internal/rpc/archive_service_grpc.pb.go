@@ -22,7 +22,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ArchiveService_GetArchiveStatus_FullMethodName = "/outstep.v1.ArchiveService/GetArchiveStatus"
-	ArchiveService_CheckObject_FullMethodName      = "/outstep.v1.ArchiveService/CheckObject"
 )
 
 // ArchiveServiceClient is the client API for ArchiveService service.
@@ -32,8 +31,6 @@ const (
 // ArchiveService is served by the leader of shard 0, which writes the archive.
 type ArchiveServiceClient interface {
 	GetArchiveStatus(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*pb.ArchiveStatus, error)
-	// Served by every server. Fails unless its own archive has the object.
-	CheckObject(ctx context.Context, in *pb.CheckObjectRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
 type archiveServiceClient struct {
@@ -54,16 +51,6 @@ func (c *archiveServiceClient) GetArchiveStatus(ctx context.Context, in *emptypb
 	return out, nil
 }
 
-func (c *archiveServiceClient) CheckObject(ctx context.Context, in *pb.CheckObjectRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, ArchiveService_CheckObject_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // ArchiveServiceServer is the server API for ArchiveService service.
 // All implementations must embed UnimplementedArchiveServiceServer
 // for forward compatibility.
@@ -71,8 +58,6 @@ func (c *archiveServiceClient) CheckObject(ctx context.Context, in *pb.CheckObje
 // ArchiveService is served by the leader of shard 0, which writes the archive.
 type ArchiveServiceServer interface {
 	GetArchiveStatus(context.Context, *emptypb.Empty) (*pb.ArchiveStatus, error)
-	// Served by every server. Fails unless its own archive has the object.
-	CheckObject(context.Context, *pb.CheckObjectRequest) (*emptypb.Empty, error)
 	mustEmbedUnimplementedArchiveServiceServer()
 }
 
@@ -85,9 +70,6 @@ type UnimplementedArchiveServiceServer struct{}
 
 func (UnimplementedArchiveServiceServer) GetArchiveStatus(context.Context, *emptypb.Empty) (*pb.ArchiveStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetArchiveStatus not implemented")
-}
-func (UnimplementedArchiveServiceServer) CheckObject(context.Context, *pb.CheckObjectRequest) (*emptypb.Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method CheckObject not implemented")
 }
 func (UnimplementedArchiveServiceServer) mustEmbedUnimplementedArchiveServiceServer() {}
 func (UnimplementedArchiveServiceServer) testEmbeddedByValue()                        {}
@@ -128,24 +110,6 @@ func _ArchiveService_GetArchiveStatus_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ArchiveService_CheckObject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(pb.CheckObjectRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ArchiveServiceServer).CheckObject(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: ArchiveService_CheckObject_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ArchiveServiceServer).CheckObject(ctx, req.(*pb.CheckObjectRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // ArchiveService_ServiceDesc is the grpc.ServiceDesc for ArchiveService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -156,10 +120,6 @@ var ArchiveService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetArchiveStatus",
 			Handler:    _ArchiveService_GetArchiveStatus_Handler,
-		},
-		{
-			MethodName: "CheckObject",
-			Handler:    _ArchiveService_CheckObject_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -27,10 +27,9 @@ var File_outstep_v1_shard_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_shard_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1eoutstep/v1/shard_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/command.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\x1a\x16outstep/v1/token.proto2\x94\t\n" +
+	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/command.proto\x1a\x1foutstep/v1/external_input.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\x1a\x16outstep/v1/token.proto2\xd5\b\n" +
 	"\fShardService\x12=\n" +
 	"\aPropose\x12\x1a.outstep.v1.ProposeRequest\x1a\x16.google.protobuf.Empty\x12=\n" +
-	"\aOffload\x12\x1a.outstep.v1.OffloadRequest\x1a\x16.google.protobuf.Empty\x12=\n" +
 	"\x04Save\x12\x17.outstep.v1.SaveRequest\x1a\x18.outstep.v1.SaveResponse(\x010\x01\x124\n" +
 	"\x06GetRun\x12\x19.outstep.v1.GetRunRequest\x1a\x0f.outstep.v1.Run\x12@\n" +
 	"\bListRuns\x12\x16.google.protobuf.Empty\x1a\x1c.outstep.v1.ListRunsResponse\x12;\n" +
@@ -51,72 +50,69 @@ const file_outstep_v1_shard_service_proto_rawDesc = "" +
 
 var file_outstep_v1_shard_service_proto_goTypes = []any{
 	(*pb.ProposeRequest)(nil),       // 0: outstep.v1.ProposeRequest
-	(*pb.OffloadRequest)(nil),       // 1: outstep.v1.OffloadRequest
-	(*pb.SaveRequest)(nil),          // 2: outstep.v1.SaveRequest
-	(*pb.GetRunRequest)(nil),        // 3: outstep.v1.GetRunRequest
-	(*emptypb.Empty)(nil),           // 4: google.protobuf.Empty
-	(*pb.ShardRun)(nil),             // 5: outstep.v1.ShardRun
-	(*pb.FindChildrenRequest)(nil),  // 6: outstep.v1.FindChildrenRequest
-	(*pb.GetProgressRequest)(nil),   // 7: outstep.v1.GetProgressRequest
-	(*pb.GetRecordRequest)(nil),     // 8: outstep.v1.GetRecordRequest
-	(*pb.ScanRecordsRequest)(nil),   // 9: outstep.v1.ScanRecordsRequest
-	(*pb.FetchValuesRequest)(nil),   // 10: outstep.v1.FetchValuesRequest
-	(*pb.ReadMessagesRequest)(nil),  // 11: outstep.v1.ReadMessagesRequest
-	(*pb.ReadInputsRequest)(nil),    // 12: outstep.v1.ReadInputsRequest
-	(*pb.FollowRequest)(nil),        // 13: outstep.v1.FollowRequest
-	(*pb.ClusterEvidence)(nil),      // 14: outstep.v1.ClusterEvidence
-	(*pb.SaveResponse)(nil),         // 15: outstep.v1.SaveResponse
-	(*pb.Run)(nil),                  // 16: outstep.v1.Run
-	(*pb.ListRunsResponse)(nil),     // 17: outstep.v1.ListRunsResponse
-	(*pb.TokenList)(nil),            // 18: outstep.v1.TokenList
-	(*pb.AgentIDs)(nil),             // 19: outstep.v1.AgentIDs
-	(*pb.FindChildrenResponse)(nil), // 20: outstep.v1.FindChildrenResponse
-	(*pb.Progress)(nil),             // 21: outstep.v1.Progress
-	(*pb.RecordBatch)(nil),          // 22: outstep.v1.RecordBatch
-	(*pb.FetchValuesResponse)(nil),  // 23: outstep.v1.FetchValuesResponse
-	(*pb.MessageList)(nil),          // 24: outstep.v1.MessageList
-	(*pb.ExternalInputList)(nil),    // 25: outstep.v1.ExternalInputList
-	(*pb.FollowResponse)(nil),       // 26: outstep.v1.FollowResponse
-	(*pb.Routing)(nil),              // 27: outstep.v1.Routing
-	(*pb.NodeStatus)(nil),           // 28: outstep.v1.NodeStatus
+	(*pb.SaveRequest)(nil),          // 1: outstep.v1.SaveRequest
+	(*pb.GetRunRequest)(nil),        // 2: outstep.v1.GetRunRequest
+	(*emptypb.Empty)(nil),           // 3: google.protobuf.Empty
+	(*pb.ShardRun)(nil),             // 4: outstep.v1.ShardRun
+	(*pb.FindChildrenRequest)(nil),  // 5: outstep.v1.FindChildrenRequest
+	(*pb.GetProgressRequest)(nil),   // 6: outstep.v1.GetProgressRequest
+	(*pb.GetRecordRequest)(nil),     // 7: outstep.v1.GetRecordRequest
+	(*pb.ScanRecordsRequest)(nil),   // 8: outstep.v1.ScanRecordsRequest
+	(*pb.FetchValuesRequest)(nil),   // 9: outstep.v1.FetchValuesRequest
+	(*pb.ReadMessagesRequest)(nil),  // 10: outstep.v1.ReadMessagesRequest
+	(*pb.ReadInputsRequest)(nil),    // 11: outstep.v1.ReadInputsRequest
+	(*pb.FollowRequest)(nil),        // 12: outstep.v1.FollowRequest
+	(*pb.ClusterEvidence)(nil),      // 13: outstep.v1.ClusterEvidence
+	(*pb.SaveResponse)(nil),         // 14: outstep.v1.SaveResponse
+	(*pb.Run)(nil),                  // 15: outstep.v1.Run
+	(*pb.ListRunsResponse)(nil),     // 16: outstep.v1.ListRunsResponse
+	(*pb.TokenList)(nil),            // 17: outstep.v1.TokenList
+	(*pb.AgentIDs)(nil),             // 18: outstep.v1.AgentIDs
+	(*pb.FindChildrenResponse)(nil), // 19: outstep.v1.FindChildrenResponse
+	(*pb.Progress)(nil),             // 20: outstep.v1.Progress
+	(*pb.RecordBatch)(nil),          // 21: outstep.v1.RecordBatch
+	(*pb.FetchValuesResponse)(nil),  // 22: outstep.v1.FetchValuesResponse
+	(*pb.MessageList)(nil),          // 23: outstep.v1.MessageList
+	(*pb.ExternalInputList)(nil),    // 24: outstep.v1.ExternalInputList
+	(*pb.FollowResponse)(nil),       // 25: outstep.v1.FollowResponse
+	(*pb.Routing)(nil),              // 26: outstep.v1.Routing
+	(*pb.NodeStatus)(nil),           // 27: outstep.v1.NodeStatus
 }
 var file_outstep_v1_shard_service_proto_depIdxs = []int32{
 	0,  // 0: outstep.v1.ShardService.Propose:input_type -> outstep.v1.ProposeRequest
-	1,  // 1: outstep.v1.ShardService.Offload:input_type -> outstep.v1.OffloadRequest
-	2,  // 2: outstep.v1.ShardService.Save:input_type -> outstep.v1.SaveRequest
-	3,  // 3: outstep.v1.ShardService.GetRun:input_type -> outstep.v1.GetRunRequest
-	4,  // 4: outstep.v1.ShardService.ListRuns:input_type -> google.protobuf.Empty
-	4,  // 5: outstep.v1.ShardService.ListTokens:input_type -> google.protobuf.Empty
-	5,  // 6: outstep.v1.ShardService.ListAgentIDs:input_type -> outstep.v1.ShardRun
-	6,  // 7: outstep.v1.ShardService.FindChildren:input_type -> outstep.v1.FindChildrenRequest
-	7,  // 8: outstep.v1.ShardService.GetProgress:input_type -> outstep.v1.GetProgressRequest
-	8,  // 9: outstep.v1.ShardService.GetRecord:input_type -> outstep.v1.GetRecordRequest
-	9,  // 10: outstep.v1.ShardService.ScanRecords:input_type -> outstep.v1.ScanRecordsRequest
-	10, // 11: outstep.v1.ShardService.FetchValues:input_type -> outstep.v1.FetchValuesRequest
-	11, // 12: outstep.v1.ShardService.ReadMessages:input_type -> outstep.v1.ReadMessagesRequest
-	12, // 13: outstep.v1.ShardService.ReadInputs:input_type -> outstep.v1.ReadInputsRequest
-	13, // 14: outstep.v1.ShardService.Follow:input_type -> outstep.v1.FollowRequest
-	14, // 15: outstep.v1.ShardService.WatchRouting:input_type -> outstep.v1.ClusterEvidence
-	4,  // 16: outstep.v1.ShardService.GetNodeStatus:input_type -> google.protobuf.Empty
-	4,  // 17: outstep.v1.ShardService.Propose:output_type -> google.protobuf.Empty
-	4,  // 18: outstep.v1.ShardService.Offload:output_type -> google.protobuf.Empty
-	15, // 19: outstep.v1.ShardService.Save:output_type -> outstep.v1.SaveResponse
-	16, // 20: outstep.v1.ShardService.GetRun:output_type -> outstep.v1.Run
-	17, // 21: outstep.v1.ShardService.ListRuns:output_type -> outstep.v1.ListRunsResponse
-	18, // 22: outstep.v1.ShardService.ListTokens:output_type -> outstep.v1.TokenList
-	19, // 23: outstep.v1.ShardService.ListAgentIDs:output_type -> outstep.v1.AgentIDs
-	20, // 24: outstep.v1.ShardService.FindChildren:output_type -> outstep.v1.FindChildrenResponse
-	21, // 25: outstep.v1.ShardService.GetProgress:output_type -> outstep.v1.Progress
-	22, // 26: outstep.v1.ShardService.GetRecord:output_type -> outstep.v1.RecordBatch
-	22, // 27: outstep.v1.ShardService.ScanRecords:output_type -> outstep.v1.RecordBatch
-	23, // 28: outstep.v1.ShardService.FetchValues:output_type -> outstep.v1.FetchValuesResponse
-	24, // 29: outstep.v1.ShardService.ReadMessages:output_type -> outstep.v1.MessageList
-	25, // 30: outstep.v1.ShardService.ReadInputs:output_type -> outstep.v1.ExternalInputList
-	26, // 31: outstep.v1.ShardService.Follow:output_type -> outstep.v1.FollowResponse
-	27, // 32: outstep.v1.ShardService.WatchRouting:output_type -> outstep.v1.Routing
-	28, // 33: outstep.v1.ShardService.GetNodeStatus:output_type -> outstep.v1.NodeStatus
-	17, // [17:34] is the sub-list for method output_type
-	0,  // [0:17] is the sub-list for method input_type
+	1,  // 1: outstep.v1.ShardService.Save:input_type -> outstep.v1.SaveRequest
+	2,  // 2: outstep.v1.ShardService.GetRun:input_type -> outstep.v1.GetRunRequest
+	3,  // 3: outstep.v1.ShardService.ListRuns:input_type -> google.protobuf.Empty
+	3,  // 4: outstep.v1.ShardService.ListTokens:input_type -> google.protobuf.Empty
+	4,  // 5: outstep.v1.ShardService.ListAgentIDs:input_type -> outstep.v1.ShardRun
+	5,  // 6: outstep.v1.ShardService.FindChildren:input_type -> outstep.v1.FindChildrenRequest
+	6,  // 7: outstep.v1.ShardService.GetProgress:input_type -> outstep.v1.GetProgressRequest
+	7,  // 8: outstep.v1.ShardService.GetRecord:input_type -> outstep.v1.GetRecordRequest
+	8,  // 9: outstep.v1.ShardService.ScanRecords:input_type -> outstep.v1.ScanRecordsRequest
+	9,  // 10: outstep.v1.ShardService.FetchValues:input_type -> outstep.v1.FetchValuesRequest
+	10, // 11: outstep.v1.ShardService.ReadMessages:input_type -> outstep.v1.ReadMessagesRequest
+	11, // 12: outstep.v1.ShardService.ReadInputs:input_type -> outstep.v1.ReadInputsRequest
+	12, // 13: outstep.v1.ShardService.Follow:input_type -> outstep.v1.FollowRequest
+	13, // 14: outstep.v1.ShardService.WatchRouting:input_type -> outstep.v1.ClusterEvidence
+	3,  // 15: outstep.v1.ShardService.GetNodeStatus:input_type -> google.protobuf.Empty
+	3,  // 16: outstep.v1.ShardService.Propose:output_type -> google.protobuf.Empty
+	14, // 17: outstep.v1.ShardService.Save:output_type -> outstep.v1.SaveResponse
+	15, // 18: outstep.v1.ShardService.GetRun:output_type -> outstep.v1.Run
+	16, // 19: outstep.v1.ShardService.ListRuns:output_type -> outstep.v1.ListRunsResponse
+	17, // 20: outstep.v1.ShardService.ListTokens:output_type -> outstep.v1.TokenList
+	18, // 21: outstep.v1.ShardService.ListAgentIDs:output_type -> outstep.v1.AgentIDs
+	19, // 22: outstep.v1.ShardService.FindChildren:output_type -> outstep.v1.FindChildrenResponse
+	20, // 23: outstep.v1.ShardService.GetProgress:output_type -> outstep.v1.Progress
+	21, // 24: outstep.v1.ShardService.GetRecord:output_type -> outstep.v1.RecordBatch
+	21, // 25: outstep.v1.ShardService.ScanRecords:output_type -> outstep.v1.RecordBatch
+	22, // 26: outstep.v1.ShardService.FetchValues:output_type -> outstep.v1.FetchValuesResponse
+	23, // 27: outstep.v1.ShardService.ReadMessages:output_type -> outstep.v1.MessageList
+	24, // 28: outstep.v1.ShardService.ReadInputs:output_type -> outstep.v1.ExternalInputList
+	25, // 29: outstep.v1.ShardService.Follow:output_type -> outstep.v1.FollowResponse
+	26, // 30: outstep.v1.ShardService.WatchRouting:output_type -> outstep.v1.Routing
+	27, // 31: outstep.v1.ShardService.GetNodeStatus:output_type -> outstep.v1.NodeStatus
+	16, // [16:32] is the sub-list for method output_type
+	0,  // [0:16] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

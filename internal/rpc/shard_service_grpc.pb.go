@@ -22,7 +22,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ShardService_Propose_FullMethodName       = "/outstep.v1.ShardService/Propose"
-	ShardService_Offload_FullMethodName       = "/outstep.v1.ShardService/Offload"
 	ShardService_Save_FullMethodName          = "/outstep.v1.ShardService/Save"
 	ShardService_GetRun_FullMethodName        = "/outstep.v1.ShardService/GetRun"
 	ShardService_ListRuns_FullMethodName      = "/outstep.v1.ShardService/ListRuns"
@@ -51,8 +50,6 @@ const (
 type ShardServiceClient interface {
 	// Leader only. Returns once the command is applied.
 	Propose(ctx context.Context, in *pb.ProposeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// Leader only. Returns once the run's Offload is the target, and settled.
-	Offload(ctx context.Context, in *pb.OffloadRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Leader only. The stream fails when leadership ends. It ends with ABORTED, without
 	// acknowledging the request, if a run that lacks steps is not open for its batch's generation.
 	Save(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.SaveRequest, pb.SaveResponse], error)
@@ -100,16 +97,6 @@ func (c *shardServiceClient) Propose(ctx context.Context, in *pb.ProposeRequest,
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
 	err := c.cc.Invoke(ctx, ShardService_Propose_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *shardServiceClient) Offload(ctx context.Context, in *pb.OffloadRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, ShardService_Offload_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -325,8 +312,6 @@ func (c *shardServiceClient) GetNodeStatus(ctx context.Context, in *emptypb.Empt
 type ShardServiceServer interface {
 	// Leader only. Returns once the command is applied.
 	Propose(context.Context, *pb.ProposeRequest) (*emptypb.Empty, error)
-	// Leader only. Returns once the run's Offload is the target, and settled.
-	Offload(context.Context, *pb.OffloadRequest) (*emptypb.Empty, error)
 	// Leader only. The stream fails when leadership ends. It ends with ABORTED, without
 	// acknowledging the request, if a run that lacks steps is not open for its batch's generation.
 	Save(grpc.BidiStreamingServer[pb.SaveRequest, pb.SaveResponse]) error
@@ -372,9 +357,6 @@ type UnimplementedShardServiceServer struct{}
 
 func (UnimplementedShardServiceServer) Propose(context.Context, *pb.ProposeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Propose not implemented")
-}
-func (UnimplementedShardServiceServer) Offload(context.Context, *pb.OffloadRequest) (*emptypb.Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Offload not implemented")
 }
 func (UnimplementedShardServiceServer) Save(grpc.BidiStreamingServer[pb.SaveRequest, pb.SaveResponse]) error {
 	return status.Error(codes.Unimplemented, "method Save not implemented")
@@ -456,24 +438,6 @@ func _ShardService_Propose_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ShardServiceServer).Propose(ctx, req.(*pb.ProposeRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _ShardService_Offload_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(pb.OffloadRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ShardServiceServer).Offload(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: ShardService_Offload_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ShardServiceServer).Offload(ctx, req.(*pb.OffloadRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -712,10 +676,6 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Propose",
 			Handler:    _ShardService_Propose_Handler,
-		},
-		{
-			MethodName: "Offload",
-			Handler:    _ShardService_Offload_Handler,
 		},
 		{
 			MethodName: "GetRun",

@@ -18,19 +18,14 @@ import (
 // newArchiveService returns nil without config.Archive. catalog is the handle of shard 0.
 func newArchiveService(
 	config Config, cluster *query.Cluster, catalog *replica.Handle[*store.Store], router *routing.Router,
-	reader *archive.Reader,
 ) *archive.Service {
 	if config.Archive == nil {
 		return nil
 	}
 	return archive.New(archive.Config{
 		Bucket: config.Archive, Cluster: cluster, GetLeadership: catalog.GetLeadership, Tuning: config.Tuning.Archive,
-		URL: config.ArchiveURL, Retention: config.Retention, Reader: reader,
 		GetLeader: func() rpc.ArchiveServiceClient {
 			return rpc.NewArchiveServiceClient(router.GetLeaderConnection(0))
-		},
-		GetServer: func(nodeID uint64) rpc.ArchiveServiceClient {
-			return rpc.NewArchiveServiceClient(router.GetNodeConnection(nodeID))
 		},
 		ReadCatalog: func(ctx context.Context) ([]*pb.Run, []*pb.Group, error) { return readCatalog(ctx, catalog) },
 		FinishDeletion: func(ctx context.Context, uid world.RunUID) error {

@@ -58,10 +58,7 @@ type Config struct {
 	QuorumRecoveryDelay time.Duration
 	Security            transport.Security
 	// Archive is nil unless the runs are archived.
-	Archive    objectstore.Bucket
-	ArchiveURL string
-	// Retention is as in archive.Config.
-	Retention *time.Duration
+	Archive objectstore.Bucket
 	// FS defaults to the operating system's file system.
 	FS     vfs.FS
 	Tuning Tuning
@@ -93,9 +90,7 @@ func Run(ctx context.Context, config Config) error {
 	nodeCtx, stopNode := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopNode(nil)
 	storeCtx, failStore := context.WithCancelCause(context.Background()) // A store can fail before host exists.
-	archiveReader := archive.NewReader(config.Archive)
-	budget := &resourceBudget{limit: filelimit.Get(), listener: listener}
-	host, err = openHost(config, peers, budget, archiveReader, failStore)
+	host, err = openHost(config, peers, &resourceBudget{limit: filelimit.Get(), listener: listener}, failStore)
 	if err != nil {
 		return err
 	}
@@ -134,7 +129,7 @@ func Run(ctx context.Context, config Config) error {
 	host.Register(grpcServer)
 	router.RegisterTunnelService(grpcServer)
 	rpc.RegisterShardServiceServer(grpcServer, shardService)
-	archiveService := newArchiveService(config, cluster, host.GetHandle(0), router, archiveReader)
+	archiveService := newArchiveService(config, cluster, host.GetHandle(0), router)
 	rpc.RegisterCoordinatorServiceServer(grpcServer,
 		sessionService{coordinatorService, router, sessions, archiveService})
 	rpc.RegisterRegionServiceServer(grpcServer, &regionserver.Service{})
@@ -198,7 +193,7 @@ func (service sessionService) Schedule(stream rpc.CoordinatorService_ScheduleSer
 }
 
 func openHost(
-	config Config, peers *transport.Peers, budget *resourceBudget, archive store.Archive, onFatal func(error),
+	config Config, peers *transport.Peers, budget *resourceBudget, onFatal func(error),
 ) (*replica.Host[*store.Store], error) {
 	return replica.Open(replica.Config[*store.Store]{
 		Config: placement.Config{
@@ -220,7 +215,7 @@ func openHost(
 		OpenStateMachine: func(shard int, fs vfs.FS, directory string) (*store.Store, error) {
 			return store.Open(store.Config{
 				Directory: directory, FS: fs, Shard: shard, ShardCount: config.ShardCount,
-				Resources: budget.stores, OnFatal: onFatal, Archive: archive,
+				Resources: budget.stores, OnFatal: onFatal,
 			})
 		},
 	})

@@ -55,7 +55,6 @@ func startS3Server(t *testing.T, bucket string) {
 func TestArchiveOnS3Server(t *testing.T) {
 	startS3Server(t, "studio")
 	checkRestoreAfterLoss(t, "s3://studio/towns/", "max_skew: 6", false)
-	checkOffloading(t, "s3://studio/offloaded", nil, "max_skew: 6", false)
 	checkPurge(t, "s3://studio/purged")
 	bucket, err := objectstore.Open("s3://studio/purged")
 	require.NoError(t, err)

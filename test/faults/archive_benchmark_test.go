@@ -4,7 +4,6 @@ package faults
 
 import (
 	"encoding/hex"
-	"flag"
 	"fmt"
 	"io"
 	"io/fs"
@@ -20,14 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/rpc/api"
-	"outstep/internal/world"
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/history"
 )
-
-const retainedAgentCount = 250
-
-var retainedStepCount = flag.Int("retained-step-count", 1500, "steps in BenchmarkRetention")
 
 // archivedCluster has a model that rewrites privateBytes of hexadecimal digits at each step.
 type archivedCluster struct {
@@ -57,15 +51,12 @@ func startArchivedCluster(b *testing.B, privateBytes int, latency time.Duration,
 	return c
 }
 
-func (c *archivedCluster) submitGrid(agentCount, stepCount int, origin string) {
+func (c *archivedCluster) submitGrid(agentCount, stepCount int) {
 	var agents strings.Builder
 	for index := range agentCount {
 		fmt.Fprintf(&agents, "{\"id\":\"a%d\",\"x\":%d,\"y\":%d}\n", index, index%100*100, index/100*100)
 	}
 	name, source, directory := runID, "agents: {file: agents.jsonl}", c.b.TempDir()
-	if origin != "" {
-		name, source = "fork", "from: "+origin
-	}
 	scenario := fmt.Sprintf("seed: 1\nsteps: %d\nworld: {width: 10000, height: 10000}\nradius: 5\nmax_speed: 1\n%s\n"+
 		"model: {kind: http, url: %q}\n", stepCount, source, cluster.ModelURL)
 	require.NoError(c.b, os.WriteFile(directory+"/agents.jsonl", []byte(agents.String()), 0o600))
@@ -102,7 +93,7 @@ func BenchmarkArchive(b *testing.B) {
 		b.Run(fmt.Sprint(privateBytes, "_bytes"), func(b *testing.B) {
 			archive := createDirectory(b)
 			lost := startArchivedCluster(b, privateBytes, 300*time.Millisecond, "--archive", "file://"+archive)
-			lost.submitGrid(2000, 100_000, "")
+			lost.submitGrid(2000, 100_000)
 			statuses, startTime, hasFailedOver := map[time.Time]api.RunStatus{}, time.Now(), false
 			for ; time.Since(startTime) < 70*time.Second; time.Sleep(200 * time.Millisecond) {
 				if !hasFailedOver && time.Since(startTime) > 30*time.Second {
@@ -134,66 +125,4 @@ func BenchmarkArchive(b *testing.B) {
 			b.ReportMetric(archiveMiB/measureMiB(backup), "archive/backup")
 		})
 	}
-}
-
-// BenchmarkRetention runs 250 agents that rewrite 10 KB, with an increment every 2 s, without and with --retain. The
-// archive is down for 10 s after four fifths of the run, where "steps/s" and "peak-disk" end. A disk is one server's.
-// Use -benchtime=1x.
-func BenchmarkRetention(b *testing.B) {
-	for _, flags := range [][]string{nil, {"--retain=0s"}} {
-		b.Run(fmt.Sprint("offloads=", len(flags) > 0), func(b *testing.B) {
-			directory := createDirectory(b)
-			archive := directory + "/link"
-			setTarget := func(name string) {
-				require.NoError(b, os.Symlink(name, directory+"/next"))
-				require.NoError(b, os.Rename(directory+"/next", archive))
-			}
-			require.NoError(b, os.Mkdir(directory+"/objects", 0o700))
-			setTarget("objects")
-			c := startArchivedCluster(b, 10_000, 50*time.Millisecond,
-				append(flags, "--archive=file://"+archive, `--tuning={"Archive":{"Interval":2000000000}}`)...)
-			measureDisk := func() float64 { return measureMiB(filepath.Dir(c.Servers[0].FindFiles("FORMAT")[0])) }
-			c.submitGrid(retainedAgentCount, *retainedStepCount, "")
-			startTime, status, peakMiB := time.Now(), c.getStatus(), 0.0
-			for ; int(status.MinStep) < *retainedStepCount*4/5; status = c.getStatus() {
-				peakMiB = max(peakMiB, measureDisk())
-				time.Sleep(500 * time.Millisecond)
-			}
-			b.ReportMetric(float64(status.SavedSteps)/time.Since(startTime).Seconds(), "steps/s")
-			b.ReportMetric(peakMiB, "peak-disk-MiB")
-			setTarget("/dev/null")
-			time.Sleep(10 * time.Second)
-			b.ReportMetric(float64(c.getStatus().SavedSteps-status.SavedSteps)/10, "outage-steps/s")
-			setTarget("objects")
-			c.runCommand("wait", runID)
-			isStep := func(step *world.Step) bool { return step != nil && int(*step) == *retainedStepCount }
-			for !isStep(status.ArchivedStep) || len(flags) > 0 && !isStep(status.OffloadedStep) {
-				time.Sleep(time.Second)
-				status = c.getStatus()
-			}
-			time.Sleep(5 * time.Second)
-			b.ReportMetric(measureDisk(), "final-disk-MiB")
-			b.ReportMetric(measureMiB(directory+"/objects"), "archive-MiB")
-			c.measureReads()
-			b.ReportMetric(c.Servers[0].GetPeakResidentMiB(), "peak-memory-MiB")
-		})
-	}
-}
-
-func (c *archivedCluster) measureReads() {
-	const readCount = 200
-	startTime := time.Now()
-	for range readCount {
-		path := fmt.Sprintf("/v1/runs/%s/agents/a%d/steps/%d", runID, rand.IntN(retainedAgentCount),
-			rand.IntN(*retainedStepCount))
-		statusCode, body := c.Servers[0].FetchPath(path)
-		require.Equal(c.b, http.StatusOK, statusCode, "%s", body)
-	}
-	c.b.ReportMetric(time.Since(startTime).Seconds()*1000/readCount, "read-ms")
-	startTime = time.Now()
-	c.runCommand("verify", runID)
-	c.b.ReportMetric(time.Since(startTime).Seconds(), "verify-s")
-	step := rand.IntN(*retainedStepCount)
-	c.submitGrid(0, step+1, fmt.Sprintf("{run: %s, step: %d}", runID, step))
-	c.runCommand("wait", "fork")
 }

@@ -118,8 +118,7 @@ type options struct {
 	holdsMoves bool
 	// hasManyWorkers makes each slot a worker, and gives each process one core.
 	hasManyWorkers bool
-	// offloadsSteps needs hasArchive.
-	hasArchive, offloadsSteps bool
+	hasArchive     bool
 }
 
 // harness is a cluster with one observed run.
@@ -230,9 +229,6 @@ func (h *harness) listServerFlags() (flags []string) {
 	}
 	if h.hasArchive {
 		flags = append(flags, "--archive", h.archiveURL)
-	}
-	if h.offloadsSteps {
-		flags = append(flags, "--retain", "0s")
 	}
 	if h.healingDelay != 0 {
 		flags = append(flags, "--healing-delay", h.healingDelay.String())

@@ -16,17 +16,6 @@ func TestPlantedArchiveBugsAreCaught(t *testing.T) {
 			"deleted run that hides its successor", "increment.go",
 			"min(startTime, increment.deletion.GetRequestTime())", "startTime", "archive", service,
 		},
-		{"early offloading", "offload.go", "current.finishTime <= dueTime", "dueTime > 0", "archive", service},
 		{"unconfirmed history", "increment.go", "run, id); err != nil", "run, id); false", "archive", increments},
-	})
-}
-
-func TestPlantedOffloadingBugsAreCaught(t *testing.T) {
-	t.Parallel()
-	requireBugsFailTheirTests(t, "storage/store/", "outstep/internal/storage/", []scriptedBug{
-		{"deleted source", "offloadplan.go", "record.Step < end && !record.IsSpan()", "false",
-			"store", "TestOffloading_KeepsOnlyTheSourcesAndNeverReportsTheArchiveAsDamage"},
-		{"repair from offloaded steps", "offload.go", "own.GetVersion() != other.GetVersion()", "false",
-			"store", "TestRepair_TakesNoKeysFromWhatWasOffloaded"},
 	})
 }

@@ -79,8 +79,6 @@ type RunStatus struct {
 
 	// ArchivedStep is the step up to which the archive can restore the run, or nil.
 	ArchivedStep *world.Step `json:"archived_step"`
-	// OffloadedStep is the step up to which the servers read the records from the archive, or nil.
-	OffloadedStep *world.Step `json:"offloaded_step"`
 	// IsUsageIncomplete is set if Usage may lack names, because an earlier release has created the run.
 	IsUsageIncomplete bool `json:"usage_incomplete"`
 	// IdleSteps, ReusedSteps and SkippedSteps are the disjoint parts of SavedSteps that took no call.

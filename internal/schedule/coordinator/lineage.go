@@ -15,8 +15,6 @@ type Inconsistency struct {
 	// CommonStep is a step up to which every shard has every record, all of one history.
 	// It is below the run's first step if there is none.
 	CommonStep world.Step
-	// offloadEndStep is the highest among the shards. A rewind cannot count the records below it.
-	offloadEndStep world.Step
 	// isPanic is set if the run was refused for a panic instead (panics.go). Cause is then the whole reason.
 	isPanic bool
 }
@@ -43,7 +41,6 @@ func CheckLineageSubset(spec *pb.RunSpec, shards map[int]*pb.Progress) *Inconsis
 	for _, shard := range indexes {
 		progress := shards[shard]
 		found.CommonStep = min(found.CommonStep, world.Step(progress.GetMinStep()))
-		found.addOffload(progress)
 		if progress == nil || world.Step(progress.GetMinStep()) < firstStep {
 			return &Inconsistency{
 				Cause: fmt.Sprintf("shard %d lacks the initial states", shard), CommonStep: firstStep - 1,
@@ -75,10 +72,6 @@ func CheckLineageSubset(spec *pb.RunSpec, shards map[int]*pb.Progress) *Inconsis
 		return nil
 	}
 	return &found
-}
-
-func (found *Inconsistency) addOffload(shard *pb.Progress) {
-	found.offloadEndStep = max(found.offloadEndStep, world.Step(shard.GetOffloadEndStep()))
 }
 
 // addLostReopenings compares one shard's list of reopenings with the number that each shard has in that generation.

@@ -12,8 +12,7 @@ import (
 const inconsistencyPrefix = "saved steps were lost or rolled back"
 
 func (found *Inconsistency) isRepairable(entry *pb.Run) bool {
-	return !found.isPanic &&
-		found.CommonStep >= max(world.Step(entry.GetSpec().GetFirstStep()), found.offloadEndStep-1)
+	return !found.isPanic && found.CommonStep >= world.Step(entry.GetSpec().GetFirstStep())
 }
 
 // FormatReason returns the cause, and what the user can do about it.
@@ -22,9 +21,6 @@ func (found *Inconsistency) FormatReason(entry *pb.Run) string {
 	switch {
 	case found.isPanic:
 		return found.Cause
-	case found.CommonStep < found.offloadEndStep-1:
-		remedy = fmt.Sprintf("the archive has at least step %d, so delete the run and restore it from there",
-			found.offloadEndStep-1)
 	case !found.isRepairable(entry):
 		remedy = "put back its newer data directories, or use `outstep restore` in a cluster without this run"
 	case entry.GetState() == pb.RunState_RUN_STATE_CANCELED:
@@ -37,9 +33,6 @@ func (found *Inconsistency) FormatReason(entry *pb.Run) string {
 
 // refuseHistory pauses a run without loading it. No call or recheck of it starts.
 func (core *Core) refuseHistory(run *activeRun, found *Inconsistency) {
-	for shard := range run.load.feeds {
-		found.addOffload(run.load.feeds[shard].progress)
-	}
 	core.endLoad(run.load)
 	run.load.phase = phaseOpening
 	saveRefusal := func() {

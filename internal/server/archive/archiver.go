@@ -55,7 +55,7 @@ type archiver struct {
 	archivedGroups map[string]*pb.Group
 	groupTime      time.Time
 	// incrementCount is that of the increments and purges in progress.
-	incrementCount, offloadCount int
+	incrementCount int
 }
 
 // newArchiver takes the time at which the archive was last known to lack nothing.
@@ -77,7 +77,6 @@ func (archiver *archiver) run(ctx context.Context) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for archiver.updateRuns(ctx); ctx.Err() == nil; archiver.startIncrements(ctx) {
-		archiver.startOffloads(ctx)
 		select {
 		case <-ticker.C:
 			archiver.updateRuns(ctx)
@@ -172,14 +171,6 @@ func (archiver *archiver) writeIncrement(ctx context.Context, state *runState, i
 			return err
 		}
 	}
-	archiver.mutex.Lock()
-	rewritten := state.offload.rewrittenLink
-	archiver.mutex.Unlock()
-	if rewritten != nil {
-		if previous, err = archiver.layout.rewindChain(ctx, previous, rewritten); err != nil {
-			return err
-		}
-	}
 	extended, err := increment.extendChain(ctx, previous)
 	if err != nil {
 		return err
@@ -189,11 +180,8 @@ func (archiver *archiver) writeIncrement(ctx context.Context, state *runState, i
 	}
 	archiver.mutex.Lock()
 	defer archiver.mutex.Unlock()
-	if state.offload.rewrittenLink == rewritten {
-		state.offload.rewrittenLink = nil
-	}
 	switch state.chain = extended; {
-	case extended.head.GetCoveredSteps() < 0 || state.offload.rewrittenLink != nil:
+	case extended.head.GetCoveredSteps() < 0:
 		state.dueTime = time.Now()
 	case increment.deletion != nil: // No reader has seen a step that was saved after the increment began.
 		state.isFinal, state.syncTime, state.dueTime = true, startTime, time.Now()
@@ -219,9 +207,6 @@ func (archiver *archiver) getStatus() *pb.ArchiveStatus {
 	}
 	for uid, state := range archiver.runs {
 		status.Runs[uid], status.Problem = state.describeChain(), max(status.Problem, state.describeRollback())
-		if err := state.offload.err; err != nil {
-			status.Problem = max(status.Problem, err.Error())
-		}
 		if _, isBucketError := errors.AsType[bucketError](state.err); isBucketError {
 			bucketErr = state.err
 		}

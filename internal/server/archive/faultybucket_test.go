@@ -107,11 +107,6 @@ func (bucket *faultyBucket) GetObject(ctx context.Context, key string) ([]byte, 
 	return content, err
 }
 
-func (bucket *faultyBucket) GetRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
-	content, err := bucket.GetObject(ctx, key)
-	return content[min(int(offset), len(content)):min(int(offset+size), len(content))], err
-}
-
 func (bucket *faultyBucket) ListNames(ctx context.Context, directory string, maxCount int) ([]string, error) {
 	if _, err := bucket.startRequest(directory); err != nil {
 		return nil, err

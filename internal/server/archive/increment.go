@@ -37,7 +37,6 @@ type Cluster interface {
 	GetHistoryID(context.Context, *pb.Run, api.Selection) (*query.HistoryID, error)
 	ConfirmHistoryID(context.Context, *pb.Run, *query.HistoryID) error
 	ScanHistory(context.Context, *pb.Run, *api.ScanRequest, *query.HistoryID, world.RecordVisitor) error
-	Offload(context.Context, *pb.OffloadRequest) error
 }
 
 // increment is one attempt to extend a chain.
@@ -218,7 +217,7 @@ func (increment *increment) writeRecords(
 			return err
 		}
 	}
-	writer := newRecordWriter(newObjectWriter(ctx, increment.layout, increment.run, "records"))
+	writer := &recordWriter{objects: newObjectWriter(ctx, increment.layout, increment.run, "records")}
 	err = increment.scanRecords(ctx, id, previousStep, lastStep, func(record *world.Record, encoded []byte) error {
 		// It must first replace the tail that it discards, or the archive would have less than before.
 		canEnd := record.Step > previousStep && (!next.DiscardsTail || int32(record.Step) > next.HighestStep)
@@ -282,7 +281,7 @@ func (increment *increment) finishManifest(ctx context.Context, previous *chain)
 		return nil, err
 	}
 	run = buildArchivedRun(run, totals, next.Progress)
-	totals.MinStep, totals.Inputs, totals.OffloadEndStep = next.Progress.MinStep, next.Progress.Inputs, 0
+	totals.MinStep, totals.Inputs = next.Progress.MinStep, next.Progress.Inputs
 	next.Progress, next.Run = totals, proto.CloneOf(run)
 	next.Run.Spec = nil
 	prefix := formatObjectPrefix(run, "spec")
@@ -314,7 +313,6 @@ func (increment *increment) commitManifest(ctx context.Context, sequence int64) 
 	} else if identity != increment.identity {
 		return nil, bucketError{identityKey, errors.New("another archive has replaced this one")}
 	}
-	increment.next.FinishTime = time.Now().UnixMilli()
 	prefix := formatSequencePrefix(formatManifestDirectory(increment.run.GetUid()), sequence)
 	key, err := increment.layout.putMessage(ctx, prefix, increment.next)
 	return &manifest{increment.next, key}, err

@@ -56,11 +56,6 @@ func (bucket *memoryBucket) GetObject(_ context.Context, key string) (content []
 	return content, err
 }
 
-func (bucket *memoryBucket) GetRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
-	content, err := bucket.GetObject(ctx, key)
-	return content[min(int(offset), len(content)):min(int(offset+size), len(content))], err
-}
-
 func (bucket *memoryBucket) ListNames(_ context.Context, directory string, maxCount int) (names []string, err error) {
 	err = bucket.use(func() {
 		for _, key := range slices.Sorted(maps.Keys(bucket.objects)) {

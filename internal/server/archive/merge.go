@@ -91,45 +91,38 @@ func (h *cursorHeap) Pop() any {
 	return nil
 }
 
-// appendCursors appends an unopened cursor for each object of manifest that may have a record within the steps.
-func appendCursors(cursors []*recordCursor, manifest *manifest, firstStep, lastStep world.Step) []*recordCursor {
-	for _, object := range manifest.GetRecords() {
-		cursor := &recordCursor{key: object.GetKey(), lastStep: lastStep}
-		cursor.record.Step, cursor.record.Agent = world.Step(object.FirstStep), world.AgentIndex(object.FirstAgent)
-		if cursor.record.Step <= lastStep && min(world.Step(object.GetLastStep()), lastStep) >= firstStep {
-			cursors = append(cursors, cursor)
-		}
-	}
-	return cursors
-}
-
-// ScanStoredRecords visits the records that begin within the steps.
-func (snapshot snapshot) ScanStoredRecords(
-	ctx context.Context, _ *pb.Run, firstStep, lastStep world.Step, visit func(*world.Record, []byte) error,
-) error {
-	var cursors []*recordCursor
+// listCursors returns unopened cursors, in the order of their first records.
+func (snapshot snapshot) listCursors(firstStep, lastStep world.Step) (cursors []*recordCursor) {
 	for index, manifest := range slices.Backward(snapshot.manifests) {
-		if cursors = appendCursors(cursors, manifest, firstStep, lastStep); manifest.GetDiscardsTail() && index > 0 {
+		for _, object := range manifest.GetRecords() {
+			cursor := &recordCursor{key: object.GetKey(), lastStep: lastStep}
+			cursor.record.Step, cursor.record.Agent = world.Step(object.FirstStep), world.AgentIndex(object.FirstAgent)
+			if cursor.record.Step <= lastStep && min(world.Step(object.GetLastStep()), lastStep) >= firstStep {
+				cursors = append(cursors, cursor)
+			}
+		}
+		if manifest.GetDiscardsTail() && index > 0 {
 			lastStep = min(lastStep, snapshot.manifests[index-1].getMinStep())
 		}
 	}
-	return snapshot.layout.mergeRecords(ctx, cursors, firstStep, false, visit)
+	slices.SortFunc(cursors, compareCursors)
+	return cursors
 }
 
-// mergeRecords holds the objects that overlap the current step. keepsFrames is as in api.Selection.
-func (layout layout) mergeRecords(
-	ctx context.Context, unopened []*recordCursor, firstStep world.Step, keepsFrames bool, visit world.RecordVisitor,
+// ScanStoredRecords visits the records that begin within the steps. It holds the objects that overlap the current step.
+func (snapshot snapshot) ScanStoredRecords(
+	ctx context.Context, _ *pb.Run, firstStep, lastStep world.Step, visit func(*world.Record, []byte) error,
 ) error {
-	slices.SortFunc(unopened, compareCursors)
+	unopened := snapshot.listCursors(firstStep, lastStep)
 	keys := make([]string, len(unopened))
 	for index, cursor := range unopened {
 		keys[index] = cursor.key
 	}
-	takeObject, stop := layout.prefetchObjects(ctx, keys)
+	takeObject, stop := snapshot.layout.prefetchObjects(ctx, keys)
 	defer stop()
 	var content, decompressed []byte
 	visitCursor := func(cursor *recordCursor) error {
-		if cursor.record.Compressed.Frame == nil || keepsFrames {
+		if cursor.record.Compressed.Frame == nil {
 			return visit(&cursor.record, cursor.encoded)
 		}
 		if err := frames.DecompressRecord(&cursor.record, &content); err != nil {

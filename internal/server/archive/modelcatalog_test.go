@@ -27,7 +27,6 @@ type modelRun struct {
 	// discardTime is that of the last rewind or rollback.
 	discardTime time.Time
 	isDropped   bool
-	offload     *pb.Offload
 }
 
 type historyVersion struct {
@@ -48,8 +47,6 @@ type modelCatalog struct {
 	groups []*pb.Group
 	// onDrop is called with mutex.
 	onDrop func(*modelRun)
-	// So is onOffload, before the run has its new state.
-	onOffload func(*modelRun, *pb.Offload)
 
 	services          []*Service
 	leader            int
@@ -87,12 +84,7 @@ func (catalog *modelCatalog) GetRun(ctx context.Context, name string) (*pb.Run, 
 }
 
 func (catalog *modelCatalog) GetShardLineage(_ context.Context, _ int, uid world.RunUID) (*pb.Progress, error) {
-	return readRun(catalog, uint64(uid), func(run *modelRun) (*pb.Progress, error) {
-		progress := run.getProgress()
-		progress.Generation = run.generations[len(run.generations)-1].GetId()
-		progress.Offload, progress.OffloadEndStep = run.offload, run.offload.GetEndStep()
-		return progress, nil
-	})
+	return readRun(catalog, uint64(uid), func(run *modelRun) (*pb.Progress, error) { return run.getProgress(), nil })
 }
 
 func (catalog *modelCatalog) GetHistoryID(
@@ -155,33 +147,6 @@ func (catalog *modelCatalog) readCatalog(context.Context) (entries []*pb.Run, gr
 	return entries, groups, nil
 }
 
-func (*modelCatalog) GetRouting() *pb.Routing {
-	return &pb.Routing{Shards: []*pb.ShardRoute{{Replicas: []uint64{1, 2, 3}}}}
-}
-
-func (catalog *modelCatalog) Offload(_ context.Context, request *pb.OffloadRequest) error {
-	_, err := readRun(catalog, request.GetRun().GetRunUid(), func(run *modelRun) (any, error) {
-		if request.GetGeneration() != run.generations[len(run.generations)-1].GetId() {
-			return nil, status.Error(codes.Aborted, "the run has another generation")
-		}
-		next := proto.CloneOf(request.GetTarget())
-		if next.IsSettled = true; next.GetEndStep() <= run.offload.GetEndStep() {
-			next.ManifestKey = run.offload.GetManifestKey()
-		}
-		catalog.onOffload(run, next)
-		run.offload = next
-		return nil, nil
-	})
-	return err
-}
-
-// CheckObject implements rpc.ArchiveServiceClient.
-func (catalog *modelCatalog) CheckObject(
-	ctx context.Context, request *pb.CheckObjectRequest, _ ...grpc.CallOption,
-) (*emptypb.Empty, error) {
-	return catalog.services[0].CheckObject(ctx, request)
-}
-
 // GetArchiveStatus implements rpc.ArchiveServiceClient.
 func (catalog *modelCatalog) GetArchiveStatus(
 	ctx context.Context, request *emptypb.Empty, _ ...grpc.CallOption,
@@ -197,8 +162,6 @@ func (catalog *modelCatalog) addServer(config Config) *Service {
 	index := len(catalog.services)
 	config.Cluster, config.ReadCatalog = catalog, catalog.readCatalog
 	config.GetLeader = func() rpc.ArchiveServiceClient { return catalog }
-	config.GetServer = func(uint64) rpc.ArchiveServiceClient { return catalog }
-	config.Reader = NewReader(config.Bucket)
 	config.GetLeadership = func() (uint64, bool, <-chan struct{}) {
 		catalog.mutex.Lock()
 		defer catalog.mutex.Unlock()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"outstep/internal/pb"
@@ -30,8 +29,6 @@ type objectWriter struct {
 	// file writes to content, and is nil between objects.
 	file    *backupfile.Writer
 	content *bytes.Buffer
-	// onObject, unless nil, is called with each finished object.
-	onObject func(content []byte) error
 }
 
 func newObjectWriter(ctx context.Context, layout layout, run *pb.Run, kind string) *objectWriter {
@@ -58,11 +55,6 @@ func (writer *objectWriter) finishObject() error {
 		return err
 	}
 	content := writer.content.Bytes()
-	if writer.onObject != nil {
-		if err := writer.onObject(content); err != nil {
-			return err
-		}
-	}
 	key := writer.prefix + formatHash(content)
 	writer.file, writer.keys = nil, append(writer.keys, key)
 	writer.uploads.Go(func() error { return writer.layout.putObject(writer.ctx, key, content) })
@@ -89,40 +81,12 @@ type recordWriter struct {
 	byteCount int64
 }
 
-func newRecordWriter(objects *objectWriter) *recordWriter {
-	writer := &recordWriter{objects: objects}
-	objects.onObject = writer.locateBlocks
-	return writer
-}
-
-// locateBlocks completes the blocks of the last range.
-func (writer *recordWriter) locateBlocks(content []byte) error {
-	file, err := backupfile.NewReader(bytes.NewReader(content))
-	if err != nil {
-		return err
-	}
-	for _, block := range writer.ranges[len(writer.ranges)-1].GetBlocks() {
-		payload, err := file.ReadPayload()
-		if err != nil {
-			return err
-		}
-		block.Size, block.Checksum = int32(len(payload)), xxhash.Sum64(payload)
-		block.Offset = int32(file.GetPayloadEnd()) - block.Size
-	}
-	return nil
-}
-
 func (writer *recordWriter) writeRecord(key world.AgentStep, encoded []byte) error {
-	step, agent := int32(key.Step), int32(key.Agent)
 	if len(writer.ranges) == len(writer.objects.keys) {
-		writer.ranges = append(writer.ranges, &pb.ArchivedRecords{FirstStep: step, FirstAgent: agent})
+		added := &pb.ArchivedRecords{FirstStep: int32(key.Step), FirstAgent: int32(key.Agent)}
+		writer.ranges = append(writer.ranges, added)
 	}
-	object := writer.ranges[len(writer.ranges)-1]
-	if len(writer.block.Records) == 0 {
-		object.Blocks = append(object.Blocks, &pb.ArchivedBlock{FirstStep: step, FirstAgent: agent})
-	}
-	block := object.Blocks[len(object.Blocks)-1]
-	object.LastStep, block.LastStep, block.LastAgent = step, step, agent
+	writer.ranges[len(writer.ranges)-1].LastStep = int32(key.Step)
 	writer.block.Records = append(writer.block.Records, encoded...)
 	writer.byteCount += int64(len(encoded))
 	if len(writer.block.Records) < targetBlockBytes {

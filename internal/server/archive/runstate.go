@@ -29,7 +29,6 @@ type runState struct {
 	// isFinal is set if the run has ended or is deleted, and the archive lacks nothing.
 	// It lasts until entry changes.
 	isFinal bool
-	offload offloadState
 }
 
 // setEntry makes an increment due at once if the run has stopped or changed in a way that a user waits for. The catalog
@@ -44,15 +43,11 @@ func (state *runState) setEntry(entry *pb.Run, previousTime time.Time) {
 	if state.isFinal && (isNewDeletion || !proto.Equal(state.entry, entry)) {
 		state.isFinal, state.syncTime, state.dueTime = proto.Equal(state.entry, entry), previousTime, time.Time{}
 	}
-	if isNewDeletion || !hasSamePhase(state.entry, entry) {
-		state.dueTime, state.offload.dueTime, state.offload.isComplete = time.Time{}, time.Time{}, false
+	if isNewDeletion || entry.GetState() != state.entry.GetState() ||
+		entry.GetRewindGeneration() != state.entry.GetRewindGeneration() {
+		state.dueTime = time.Time{}
 	}
 	state.entry, state.deletion = entry, deletion
-}
-
-func hasSamePhase(a, b *pb.Run) bool {
-	return a.GetState() == b.GetState() && a.GetSpec().GetSteps() == b.GetSpec().GetSteps() &&
-		a.GetRewindGeneration() == b.GetRewindGeneration()
 }
 
 // isDone reports whether the run needs nothing until its entry changes.

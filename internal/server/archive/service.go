@@ -24,12 +24,8 @@ const statusTimeout = 2 * time.Second
 
 // Config describes the archive of one server.
 type Config struct {
-	Bucket objectstore.Bucket
-	URL    string
-	// Retention, unless nil, is the time for which the shards keep a step after it was archived.
-	Retention *time.Duration
-	Reader    *Reader
-	Cluster   Cluster
+	Bucket  objectstore.Bucket
+	Cluster Cluster
 	// GetLeadership is that of the local replica of shard 0.
 	GetLeadership func() (term uint64, isLeading bool, changed <-chan struct{})
 	// WasDeleted reports whether that replica has a record of the run's deletion.
@@ -40,8 +36,6 @@ type Config struct {
 	FinishDeletion func(context.Context, world.RunUID) error
 	// GetLeader returns a client for the leader of shard 0.
 	GetLeader func() rpc.ArchiveServiceClient
-	// GetServer returns a client for any server.
-	GetServer func(nodeID uint64) rpc.ArchiveServiceClient
 	Tuning
 }
 
@@ -99,12 +93,6 @@ func (service *Service) GetArchiveStatus(context.Context, *emptypb.Empty) (*pb.A
 		}
 	}
 	return nil, status.Error(codes.Unavailable, "this server does not lead shard 0, or has not listed the runs")
-}
-
-// CheckObject implements rpc.ArchiveServiceServer.
-func (service *Service) CheckObject(ctx context.Context, request *pb.CheckObjectRequest) (*emptypb.Empty, error) {
-	_, err := layout{service.config.Bucket}.getObject(ctx, request.GetKey())
-	return new(emptypb.Empty), err
 }
 
 func (service *Service) pollStatus(ctx context.Context) {

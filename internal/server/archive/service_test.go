@@ -27,14 +27,12 @@ type scenario struct {
 	t      *testing.T
 	random *rand.Rand
 	bucket *faultyBucket
-	// retention is nil in half of the seeds.
-	retention *time.Duration
-	// dropChecks has a check for each deletion of records, since only the test's goroutine may fail it.
+	// dropChecks has a check for each run that was dropped, since only the test's goroutine may fail it.
 	dropChecks []func()
 	groupTime  time.Time
 }
 
-func newScenario(t *testing.T, seed uint64) *scenario {
+func startScenario(t *testing.T, seed uint64) *scenario {
 	s := &scenario{
 		modelCatalog: &modelCatalog{Cluster: new(modelCluster), leadershipChanged: make(chan struct{})},
 		t:            t, random: rand.New(rand.NewPCG(seed, 1)), bucket: newFaultyBucket(seed),
@@ -43,21 +41,13 @@ func newScenario(t *testing.T, seed uint64) *scenario {
 		snapshot := s.bucket.takeSnapshot()
 		s.dropChecks = append(s.dropChecks, func() { s.checkDroppedRun(snapshot, run) })
 	}
-	s.onOffload = s.queueOffloadCheck
-	if seed%4 >= 2 {
-		s.retention = new(30 * time.Second)
-	}
 	for range 3 {
-		tuning := Tuning{MaxIncrementBytes: []int64{1500, 0}[seed%2]}
-		s.addServer(Config{Bucket: s.bucket, Retention: s.retention, Tuning: tuning})
+		s.addServer(Config{Bucket: s.bucket, Tuning: Tuning{MaxIncrementBytes: []int64{1500, 0}[seed%2]}})
+	}
+	for _, service := range s.services {
+		go service.Run(t.Context())
 	}
 	return s
-}
-
-func (s *scenario) startServers() {
-	for _, service := range s.services {
-		go service.Run(s.t.Context())
-	}
 }
 
 func (s *scenario) changeRun(name string) {
@@ -77,11 +67,9 @@ func (s *scenario) changeRun(name string) {
 	case !entry.IsActive() && choice < 6:
 		entry.State = pb.RunState_RUN_STATE_RUNNING
 		entry.Spec.Steps++
-		run.startGeneration()
 	case !entry.IsActive():
 	case choice < 7:
 		entry.State = pb.RunState_RUN_STATE_COMPLETED
-	case choice < 9 && run.getProgress().GetMinStep()-20 < run.offload.GetEndStep() && run.offload != nil:
 	case choice == 7:
 		run.discardSteps(testSkew)
 		run.discardTime = time.Now()
@@ -89,9 +77,7 @@ func (s *scenario) changeRun(name string) {
 		run.discardSteps(0)
 		entry.RewindGeneration, run.discardTime = run.generations[len(run.generations)-1].GetId(), time.Now()
 	default:
-		for count := 0; count == 0 || count < 4 && s.retention != nil; count++ {
-			run.advance()
-		}
+		run.advance()
 	}
 }
 
@@ -193,7 +179,6 @@ func (s *scenario) checkCompleteArchive() {
 			newestRuns[run.run.GetName()] = run
 			_, archived, _ := s.readRun(snapshot, run)
 			require.Equal(s.t, run.getHistory(), archived, "incomplete archive")
-			s.checkFinalOffload(run)
 			continue
 		}
 		for key := range snapshot.objects {
@@ -218,13 +203,12 @@ func TestService_KeepsItsPromisesThroughFailoversAndBucketFaults(t *testing.T) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	count := *seedCount
 	if testing.Short() {
-		count = 4
+		count = 2
 	}
 	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			virtualtime.Run(t, func(t *testing.T) {
-				s := newScenario(t, seed)
-				s.startServers()
+				s := startScenario(t, seed)
 				for range 80 {
 					s.applyRandomEvents()
 					time.Sleep(time.Millisecond + time.Duration(s.random.Int64N(int64(8*time.Second))))
@@ -232,10 +216,6 @@ func TestService_KeepsItsPromisesThroughFailoversAndBucketFaults(t *testing.T) {
 				}
 				s.bucket.setFault(noFault)
 				time.Sleep(slowRequestDuration + maxAge)
-				if s.retention != nil {
-					s.checkStatuses()
-					time.Sleep(*s.retention + DefaultInterval)
-				}
 				s.checkCompleteArchive()
 			})
 		})
@@ -245,8 +225,7 @@ func TestService_KeepsItsPromisesThroughFailoversAndBucketFaults(t *testing.T) {
 func TestRollback_OfADeletionRemovesItsMarkers(t *testing.T) {
 	for _, purges := range []bool{false, true} {
 		virtualtime.Run(t, func(t *testing.T) {
-			s := newScenario(t, 1)
-			s.startServers()
+			s := startScenario(t, 1)
 			run := &modelRun{modelCluster: newModelCluster(1)}
 			run.run.Uid = 1
 			run.advance()

@@ -159,9 +159,6 @@ func buildStatus(
 		LastError:  activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{}, Budget: spec.GetModel().GetBudget(),
 	}
-	if end := progress.GetOffloadEndStep(); end > 0 {
-		result.OffloadedStep = new(min(world.Step(end-1), result.MinStep))
-	}
 	if spec.HasBirths() {
 		result.LivingCount = new(run.CountLiving(progress))
 	}

@@ -113,12 +113,6 @@ func (cluster *Cluster) Propose(ctx context.Context, shard int, command *pb.Comm
 	return err
 }
 
-// Offload makes one attempt through the shard's leader.
-func (cluster *Cluster) Offload(ctx context.Context, request *pb.OffloadRequest) error {
-	_, err := cluster.getLeaderClient(int(request.GetRun().GetShard())).Offload(ctx, request)
-	return err
-}
-
 // GetNodeStatus makes one request to a node.
 func (cluster *Cluster) GetNodeStatus(ctx context.Context, nodeID uint64) (*pb.NodeStatus, error) {
 	return cluster.getClient(nodeID).GetNodeStatus(ctx, &emptypb.Empty{})

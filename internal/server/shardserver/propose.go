@@ -39,13 +39,3 @@ func (server *server) Propose(ctx context.Context, request *pb.ProposeRequest) (
 		return nil, convertError(ctx.Err())
 	}
 }
-
-func (server *server) Offload(ctx context.Context, request *pb.OffloadRequest) (*emptypb.Empty, error) {
-	shard := request.GetRun().GetShard()
-	return new(emptypb.Empty), server.readLinearizable(ctx, shard, func(local *store.Store) error {
-		return local.Offload(request, func(command *pb.Command) error {
-			_, err := server.Propose(ctx, &pb.ProposeRequest{Shard: shard, Command: command})
-			return err
-		})
-	})
-}

@@ -70,9 +70,6 @@ func (reader *Reader) ReadPayload() ([]byte, error) {
 	return nil, NewInvalidError("the file is damaged: it continues after its end at byte %d", reader.offset)
 }
 
-// GetPayloadEnd returns the offset at which the latest result of ReadPayload ends in the file.
-func (reader *Reader) GetPayloadEnd() int64 { return reader.offset - 8 }
-
 func (reader *Reader) readBytes(size int) ([]byte, error) {
 	buffer := make([]byte, size)
 	readCount, err := io.ReadFull(reader.input, buffer)

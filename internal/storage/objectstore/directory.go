@@ -3,7 +3,6 @@ package objectstore
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -31,15 +30,6 @@ func (root directory) PutObject(_ context.Context, key string, content []byte) e
 
 func (root directory) GetObject(_ context.Context, key string) ([]byte, error) {
 	return os.ReadFile(filepath.Join(string(root), key))
-}
-
-func (root directory) GetRange(_ context.Context, key string, offset, size int64) ([]byte, error) {
-	file, err := os.Open(filepath.Join(string(root), key))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(io.NewSectionReader(file, offset, size))
 }
 
 func (root directory) ListNames(_ context.Context, directory string, maxCount int) (names []string, err error) {

@@ -15,8 +15,6 @@ type Bucket interface {
 	PutObject(ctx context.Context, key string, content []byte) error
 	// GetObject returns an error that wraps fs.ErrNotExist if there is no such object.
 	GetObject(ctx context.Context, key string) ([]byte, error)
-	// GetRange is GetObject for size bytes from offset on. It may return fewer if the object is shorter.
-	GetRange(ctx context.Context, key string, offset, size int64) ([]byte, error)
 	// ListNames returns the first maxCount objects and directories directly under directory, in ascending order.
 	ListNames(ctx context.Context, directory string, maxCount int) ([]string, error)
 	// DeleteTree removes the object with key, and all objects under that directory. Neither need exist.

@@ -57,22 +57,10 @@ func (bucket s3Bucket) PutObject(ctx context.Context, key string, content []byte
 }
 
 func (bucket s3Bucket) GetObject(ctx context.Context, key string) ([]byte, error) {
-	return bucket.download(ctx, key, minio.GetObjectOptions{})
-}
-
-func (bucket s3Bucket) GetRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
-	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+size-1); err != nil {
-		return nil, err
-	}
-	return bucket.download(ctx, key, options)
-}
-
-func (bucket s3Bucket) download(ctx context.Context, key string, options minio.GetObjectOptions) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	body, _, _, err := minio.Core{Client: bucket.client}.GetObject(ctx, bucket.name, path.Join(bucket.prefix, key),
-		options)
+		minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fmt.Errorf("%w in bucket %s", fs.ErrNotExist, bucket.name)
 	} else if err != nil {

@@ -31,8 +31,8 @@ func (store *Store) Apply(entries []statemachine.Entry) error {
 	})
 }
 
-// applyBatch applies a prefix of entries atomically. A rewind or an offload begins a new batch, because it reads stored
-// keys. A sum of the digests ends one.
+// applyBatch applies a prefix of entries atomically. A rewind begins a new batch, because it reads the stored spans.
+// A sum of the digests ends one.
 func (store *Store) applyBatch(entries []statemachine.Entry) (remaining []statemachine.Entry, err error) {
 	update := &update{
 		store: store, batch: store.batch, index: store.GetAppliedIndex(), term: store.appliedTerm,
@@ -48,8 +48,7 @@ func (store *Store) applyBatch(entries []statemachine.Entry) (remaining []statem
 		}
 		var command pb.Command
 		err = proto.Unmarshal(entry.Data, &command)
-		readsKeys := command.GetRewindRun() != nil || command.GetOffloadRecords() != nil
-		if offset > 0 && readsKeys || update.digestSumID != 0 {
+		if offset > 0 && command.GetRewindRun() != nil || update.digestSumID != 0 {
 			return entries[offset:], update.commitBatch()
 		}
 		update.entryBytes += len(entry.Data)
@@ -89,8 +88,6 @@ func (update *update) applyCommand(command *pb.Command) error {
 		return update.putInputs(kind.PutInputs)
 	case *pb.Command_RewindRun:
 		return update.rewindRun(kind.RewindRun)
-	case *pb.Command_OffloadRecords:
-		return update.offloadRecords(kind.OffloadRecords)
 	case *pb.Command_DropRun:
 		return update.dropRun(world.RunUID(kind.DropRun))
 	case *pb.Command_PutRun:

@@ -31,9 +31,6 @@ func (s *salvager) derivePage(section section, maxBytes int) (*pb.Page, error) {
 	periodEnd := periodStart + messagePeriodSteps - 1
 	sorter, digests := &pageSorter{KeyRange: section.KeyRange, maxBytes: maxBytes}, digestTable{}
 	sorter.End = getLowerKey(section.End, makeRangeAbove(prefix, uid, periodEnd).Start[:stepKeyBytes])
-	if !section.canBeDerived(periodStart) {
-		return nil, lostSectionError{section, errOffloaded}
-	}
 	source := *s
 	source.onLostRecords = nil // A digest of incomplete records would hide the loss.
 	err := source.visitRange(makeStepRange(prefixRecord, uid, periodStart, periodEnd), func(key, value []byte) error {

@@ -76,10 +76,6 @@ func (store *Store) reclaimDisk(database *pebble.DB) error {
 		}
 		ranges = append(ranges,
 			makeDigestRange(makeRunRange(prefixInputIndex, uid)), makeDigestRange(makeRunRange(prefixInput, uid)))
-		// An offload queues its run many times.
-		if slices.ContainsFunc(queue[1:], func(key []byte) bool { return decodeTrailingUID(key) == uid }) {
-			ranges = nil
-		}
 		for _, keys := range ranges {
 			if err := store.compactRange(database, keys); err != nil {
 				return err

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,7 +30,6 @@ type recordReader struct {
 	content *[]byte
 	// verifiedNames has the buckets that have matched their digests during this read.
 	verifiedNames map[string]bool
-	offloadReader
 }
 
 // lookup searches for the record that covers target.
@@ -51,14 +49,12 @@ func newLookup(index int, key world.AgentStep) lookup {
 // reach handleError.
 func (store *Store) useReader(run *run, limit world.AgentStep, isSummary bool, read func(*recordReader) error) error {
 	reader := &recordReader{store: store, run: run}
-	reader.offload = run.offload.Load()
 	defer reader.releaseContent()
 	var requestErr error
 	readWith := func(summaries *cursor) error {
 		reader.summaries = summaries
-		reader.raiseOffload(run.offload.Load())
 		err := read(reader)
-		if errors.Is(err, errSegmentTooLarge) || errors.Is(err, ErrUnresolvable) || errors.Is(err, errOffloaded) {
+		if errors.Is(err, errSegmentTooLarge) || errors.Is(err, ErrUnresolvable) {
 			requestErr, err = err, nil
 		}
 		return err
@@ -77,13 +73,6 @@ func (store *Store) useReader(run *run, limit world.AgentStep, isSummary bool, r
 
 // findEncoded returns the record that begins at key, or nil. After nil, reader.records is at the next stored key.
 func (reader *recordReader) findEncoded(key world.AgentStep) ([]byte, error) {
-	if reader.isOffloaded(key.Step) {
-		return reader.findOffloaded(key)
-	}
-	return reader.findStored(key)
-}
-
-func (reader *recordReader) findStored(key world.AgentStep) ([]byte, error) {
 	if reader.summaries != nil && reader.summaries.findStep(key) {
 		return reader.readVerifiedValue(reader.summaries)
 	}
@@ -145,9 +134,6 @@ func (reader *recordReader) advanceLookup(lookup *lookup, visit func(int, *world
 	}
 	_, err = world.DecodeStoredRecord(encoded, &reader.record)
 	if err != nil || reader.record.GetLastStep() < lookup.target {
-		if reader.isOffloaded(lookup.target) {
-			return fmt.Errorf("%w, which lacks step %d of agent %d", errOffloaded, lookup.target, lookup.key.Agent)
-		}
 		return newMissingRecordError(reader.run.uid, world.AgentStep{Agent: lookup.key.Agent, Step: lookup.target})
 	}
 	lookup.target, err = visit(int(lookup.index), &reader.record)

@@ -15,7 +15,6 @@ func (store *Store) GetProgress(uid world.RunUID) (progress *pb.Progress, err er
 	err = store.inspectRun(uid, func(run *run) error {
 		progress = run.buildProgress(store.appliedTerm)
 		progress.IsUsageIncomplete = run.definition.GetMaxUsageNames() == 0 && len(progress.GetUsage()) >= MaxUsageNames
-		progress.Offload = run.offload.Load()
 		if progress.GetGeneration() != 0 {
 			progress.Lineage = run.published.lineage
 		}

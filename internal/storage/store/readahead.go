@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -89,9 +88,6 @@ func (sender *chunkSender) sendRange(next, end, maxLength int64) error {
 			start, limit, capacity := next, min(next+length, end), expectedBytes
 			go func() { added.result <- sender.readSegment(start, limit, capacity) }()
 		}
-		if err := sender.waitForSegment(pending[0].result); err != nil {
-			return err
-		}
 		segment := takeSegment()
 		if err := sender.sendSegment(segment); err != nil {
 			return err
@@ -105,20 +101,6 @@ func (sender *chunkSender) sendRange(next, end, maxLength int64) error {
 		expectedBytes = int(min(size*length/sentLength, chunkBytes))
 	}
 	return nil
-}
-
-// waitForSegment leaves the segment in result.
-func (sender *chunkSender) waitForSegment(result chan *segment) (err error) {
-	for sender.sendsKeepalives && err == nil {
-		select {
-		case segment := <-result:
-			result <- segment
-			return nil
-		case <-time.After(heartbeatInterval):
-			err = sender.send(nil)
-		}
-	}
-	return err
 }
 
 func getMaxSegmentBytes(length int64) int64 {

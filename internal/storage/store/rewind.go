@@ -28,7 +28,6 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		}
 		stored := abandoned.buildStoredRun()
 		stored.OpenTerm, stored.RewindGeneration = 0, generation.GetId()
-		stored.Offload = rewindOffload(stored.GetOffload(), keptStep, generation.GetId())
 		stored.DiscardedSteps = abandoned.extendDiscardedSteps(keptStep, table.highest)
 		if err := update.store.verifyRewoundKeys(abandoned, keptStep, stored.GetProgress()); err != nil {
 			return err

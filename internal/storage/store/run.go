@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"sync"
-	"sync/atomic"
 	"unicode/utf8"
 
 	"outstep/internal/pb"
@@ -37,8 +36,6 @@ type run struct {
 	clocksLoad lazyLoad
 	// totalMutex lets concurrent reads share one verifyMessageDigests.
 	totalMutex sync.Mutex
-	// offload is immutable, and may be nil. Apply replaces it before it commits a batch.
-	offload atomic.Pointer[pb.Offload]
 
 	// pending includes the unpublished batch. Store.applyMutex guards it.
 	pending struct {
@@ -87,7 +84,6 @@ func newRun(config Config, stored *pb.StoredRun, lineage *pb.Lineage) *run {
 		waiters:      map[world.AgentStep]*waiter{}, subscriptions: map[*subscription]struct{}{},
 	}
 	run.discardedSteps = stored.GetDiscardedSteps()
-	run.offload.Store(stored.GetOffload())
 	run.pending.digests = newOpenDigests(world.Step(progress.GetMaxStep()))
 	run.lifetime, run.invalidate = context.WithCancelCause(context.Background())
 	run.pending.fence = fence{lineage: lineage, openTerm: stored.GetOpenTerm()}
@@ -139,8 +135,8 @@ func (run *run) buildStoredRun() *pb.StoredRun {
 	pending := &run.pending
 	return &pb.StoredRun{
 		Definition: run.definition, OpenTerm: pending.openTerm, RewindGeneration: run.rewindGeneration,
-		DiscardedSteps: run.discardedSteps, Offload: run.offload.Load(),
-		ReuseStep: int32(pending.reuse.step), ReuseGeneration: pending.reuse.generation,
+		DiscardedSteps: run.discardedSteps,
+		ReuseStep:      int32(pending.reuse.step), ReuseGeneration: pending.reuse.generation,
 		Progress: &pb.Progress{
 			MinStep: int32(pending.table.lowest), MaxStep: int32(pending.table.highest), IdleSteps: pending.idleSteps,
 			SavedSteps: pending.savedSteps, RewoundSteps: run.rewoundSteps, Usage: maps.Clone(pending.usage),
@@ -186,9 +182,9 @@ func (run *run) buildProgress(appliedTerm uint64) *pb.Progress {
 		BirthCount: progress.GetBirthCount(), RemovalCount: progress.GetRemovalCount(),
 		Generation: run.published.getGeneration(), Sealed: run.published.isSealed(appliedTerm),
 		ReusedSteps: progress.GetReusedSteps(), ReopeningNumber: run.published.getLast().GetReopeningNumber(),
-		RewindGeneration: run.rewindGeneration, OffloadEndStep: run.offload.Load().GetEndStep(),
-		SkippedSteps: progress.GetSkippedSteps(),
-		Inputs:       progress.GetInputs(),
+		RewindGeneration: run.rewindGeneration,
+		SkippedSteps:     progress.GetSkippedSteps(),
+		Inputs:           progress.GetInputs(),
 	}
 }
 

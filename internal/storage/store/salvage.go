@@ -21,7 +21,7 @@ import (
 //   - At the same applied index, all keys are equal.
 //   - Between two rewinds, a run's keys only accumulate, in the same order on every replica. So a peer that is ahead
 //     has them all, and the store's clocks tell which of its records to omit. A peer that is behind has all steps up
-//     to its lowest clock. Offloading also deletes and restores keys, but only below a step that both replicas list.
+//     to its lowest clock.
 type salvager struct {
 	ctx      context.Context
 	store    *Store
@@ -196,8 +196,6 @@ func findCompleteEnd(section section, appliedIndex uint64, page *pb.Page) []byte
 	case page.GetAppliedIndex() == appliedIndex:
 		return page.GetEnd()
 	case run == nil || page.GetRun() == nil || page.GetRun().GetRewindGeneration() != run.rewindGeneration:
-		return nil
-	case section.dependsOnOffload(page.GetRun().GetOffload()):
 		return nil
 	case isDigestPrefix(prefix) && !hasEqualRecords(run, page): // A digest changes until its step is finished.
 		minStep := min(run.published.progress.GetMinStep(), page.GetRun().GetProgress().GetMinStep())

@@ -40,8 +40,6 @@ type scan struct {
 	isSummary bool
 	// isPointRead prefetches a long chain of deltas. Other scans are parallel by their segments.
 	isPointRead bool
-	// sendsKeepalives adds empty chunks while the archive is slow, so that the consumer waits for this replica.
-	sendsKeepalives bool
 	// clocks, if not nil, excludes each agent's later steps.
 	clocks []world.Step
 	// knownClocks, unless empty, excludes each agent's steps up to FirstStep plus its byte.
@@ -64,7 +62,6 @@ func (store *Store) Scan(uid world.RunUID, request ScanRequest, send func(*pb.Re
 			}
 		}
 		scan := store.newScan(run, request)
-		scan.sendsKeepalives = run.offload.Load().GetEndStep() > 0
 		if err := cmp.Or(run.validateSteps(request.FirstStep, request.LastStep), scan.selectAgents()); err != nil {
 			return err
 		}

@@ -63,7 +63,7 @@ func (segment *segment) fillChunk(reader *recordReader) error {
 			if len(segment.knownClocks) > 0 {
 				segment.readBytes += len(encoded)
 			}
-			length := reader.getSpanLength(key)
+			length := reader.records.getSpanLength(key)
 			if coveredSteps != nil {
 				coveredSteps[ordinal%segment.agentCount] = key.Step + length - 1
 			}
@@ -90,7 +90,6 @@ func (segment *segment) fillChunk(reader *recordReader) error {
 			if err != nil {
 				return err
 			}
-		case reader.isOffloaded(key.Step): // The archive may have keys before the next stored one.
 		case reader.records.iterator.Valid():
 			ordinal = segment.getOrdinal(reader.records.current) - 1
 		default:

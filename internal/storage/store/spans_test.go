@@ -26,8 +26,6 @@ type historyTest struct {
 	histories    []modelHistory
 	generation   uint64
 	rewoundCalls int64
-	// offloadedStep is the lowest to which the run may be rewound.
-	offloadedStep world.Step
 }
 
 func (test *historyTest) drawStep(first, last world.Step) world.Step {
@@ -62,7 +60,7 @@ func (test *historyTest) advanceAgents(t *rapid.T) {
 
 func (test *historyTest) rewindAgents(*rapid.T) {
 	highest := world.Step(test.buildProgress(test.last).GetMaxStep())
-	keptStep := test.drawStep(max(test.first, highest-40, test.offloadedStep), highest)
+	keptStep := test.drawStep(max(test.first, highest-40), highest)
 	for index, history := range test.histories {
 		keptCount := min(len(history), int(keptStep-test.first+1))
 		for _, step := range history[keptCount:] {
@@ -213,12 +211,11 @@ func (test *historyTest) compareReads(t *rapid.T) {
 	progress, err := test.store.GetProgress(testUID)
 	require.NoError(t, err)
 	progress.Usage, progress.Lineage, progress.Generation, progress.RewindGeneration = nil, nil, 0, 0
-	progress.Offload, progress.OffloadEndStep = nil, 0
 	requireEqualMessages(t, test.buildProgress(test.last), progress)
-	keptStep := test.drawStep(max(test.first, test.offloadedStep), world.Step(progress.GetMaxStep())+1)
+	keptStep := test.drawStep(test.first, world.Step(progress.GetMaxStep())+1)
 	kept, err := test.store.GetProgressUpTo(testUID, keptStep)
 	require.NoError(t, err)
-	kept.Usage, kept.Generation, kept.RewindGeneration, kept.OffloadEndStep = nil, 0, 0, 0
+	kept.Usage, kept.Generation, kept.RewindGeneration = nil, 0, 0
 	requireEqualMessages(t, test.buildProgress(keptStep), kept)
 	lowest := world.Step(progress.GetMinStep())
 	for range 4 {

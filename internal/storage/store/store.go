@@ -54,8 +54,6 @@ type Config struct {
 	// OnFatal receives the first I/O error, after which every method returns that error.
 	// It must neither block nor call the store. Corruption is not fatal: see GetDamage.
 	OnFatal func(error)
-	// Archive, unless nil, has the offloaded records.
-	Archive Archive
 }
 
 // Store implements statemachine.StateMachine. It is safe for concurrent use.

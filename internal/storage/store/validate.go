@@ -52,8 +52,6 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 		if store.config.Shard != 0 {
 			return newArgumentError("shard %d stores no catalog, roster or cluster map", store.config.Shard)
 		}
-	case *pb.Command_OffloadRecords:
-		return store.validateOffload(kind.OffloadRecords)
 	case *pb.Command_PutInputs:
 		return store.validateInputs(kind.PutInputs)
 	case *pb.Command_PutReuseStep:

@@ -17,7 +17,6 @@ import (
 
 	"outstep/internal/logbuffer"
 	"outstep/internal/server"
-	"outstep/internal/storage/objectstore"
 	"outstep/internal/storage/placement"
 	"outstep/test/faults/faultyfs"
 )
@@ -42,16 +41,6 @@ func main() {
 			config.Peers[nodeID] = address
 		}
 		return nil
-	})
-	flag.Func("archive", "URL", func(url string) (err error) {
-		config.ArchiveURL = url
-		config.Archive, err = objectstore.Open(url)
-		return err
-	})
-	flag.Func("retain", "DURATION", func(text string) error {
-		retention, err := time.ParseDuration(text)
-		config.Retention = &retention
-		return err
 	})
 	flag.Func("tuning", "server.Tuning as JSON", config.Tuning.Parse)
 	faultFile := flag.String("fault-file", "", "file that names the current disk fault")
