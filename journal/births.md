@@ -128,7 +128,15 @@ Sorting by 8-byte prefixes, with doubling buffers, then took a 7-step town's sna
 In a profile on a loaded machine, the request's one goroutine took 175 ms a snapshot, against 53 ms in the fixed town: 36 to merge and decode the shards' records, 44 to copy them
 in doubling buffers, 34 to sort, and the rest to decode them again, convert and write. Now a goroutine for each shard converts its records into chunks as they arrive, and sorts 16-byte keys.
 The request's goroutine only merges the keys and writes. At a load average of 190, a 7-step town's snapshot then took 176 ms (143 to 391) instead of 296 (237 to 769), and the fixed town's 101 and 107.
-These are medians of 15 alternating requests. **That is 1.7 times the fixed town's, for 1.33 times the bytes, and still above the goal.** `BenchmarkPopulation` has not been repeated on an idle machine.
+These are medians of 15 alternating requests. **That is 1.7 times the fixed town's, for 1.33 times the bytes, and still above the goal.**
+
+At 81e6a4a2, `BenchmarkPopulation` ran three times on a machine whose host withheld up to 15% of the CPU time. **Memory now misses the goal too**, at 1.5 to 1.6 times. The likely cause is the
+[higher garbage limit](rounds.md) of a large heap, which was not tested by itself.
+
+| Town | Peak memory of a server, MiB | Failover, s | Snapshot, s |
+| --- | --- | --- | --- |
+| Fixed | 863, 948, 960 | 0.26, 0.26, 0.24 | 0.090, 0.062, 0.065 |
+| A quarter replaced in each step | 1,419, 1,483, 1,476 | 0.36, 0.39, 0.29 | 0.147, 0.102, 0.115 |
 
 `examples/python/wolf_sheep.py` took 21.0, 20.0 and 21.5 s including its start, and a lockstep loop 36.6, 36.8 and 37.1 s. These are three seeds on a busy
 machine. The step function was the example's, with the rules and simulated latencies of a reference model in place of its own.

@@ -82,6 +82,10 @@ and 385 calls were repeated.
 **Failovers.** With that build, 90% of the rate was back 5.8 and 6.7 s after a kill, and no call was repeated. A later kill, after 3.5 minutes, [never ended](studio.md#a-failover-that-never-ended).
 With that fixed, a kill on a slow host, whose rate had already fallen to 34,000, took about 12 s.
 
+**Ten minutes, with every record checked.** Commit 81e6a4a2 made 50,421 calls/s, and at least 45,712 in any 10 s, and its 35.7 million records equal lockstep. The loop was 74% busy, and 99% during the burst
+of submissions. Groups were between -13.4% and +1.0% of their shares, and the slowest had no ready step. **678 sessions timed out without a fault, and 1,718 calls were repeated.** They came in bursts, each from one or two machines of workers, also
+from one whose host withheld only 2%. Each machine's 667 workers share one process, which reached 9 GB, since every worker keeps the settings of every run. Its garbage collection is a suspect, but was not measured.
+
 ## What stands in the way
 
 - **The loop takes 12 µs of CPU time a step on the cluster**, which is 61% of a core. Reports take 2.6 and starts 2.9. Its own part of the concurrent phases takes 2.4, because only two or three

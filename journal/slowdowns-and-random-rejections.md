@@ -91,3 +91,17 @@ On a cluster, 1,000 runs fell from 20,000 to 5,000 calls/s on a stub without any
 of such a run started the endpoint's limit for caches, whose first probe allows 23% of the running calls. In virtual time, 1,000 runs of 40 agents fell
 from 17,600 to 4,092 calls in their 35th second, and again 4 s later. A busy endpoint now needs that evidence in over an eighth of its calls,
 and the same simulation stays unlimited for its 45 s. Up to 256 running calls, one call still suffices.
+
+## The sweep against the release 14321e1b
+
+Each cell has the median, the worst 10%, the worst 1% and the worst of seeds 3000000 to 3000999. The release finished only 996 of them.
+
+| Figure | 4557187d | 14321e1b |
+| --- | --- | --- |
+| Share of the best fixed limits' rate, % | 99.4, 90.5, 59.7, 34.7 | 99.4, 89.4, 54.5, 21.5 |
+| Failures for each call | 0.003, 0.060, 0.30, 1.25 | 0.003, 0.066, 0.46, 1.37 |
+| Repeated calls | 0, 0, 0, **0.068** | 0, 0, 0.0004, 0.035 |
+| Recovery | 0.1, 1.7, 30, 32.7 | 0.1, 2.35, 30.05, 36 |
+| Isolation, % | 100, 98, 76, 67 | 100, 97, 76, 67 |
+
+The bold cell is seed 3000417, which has not been traced.

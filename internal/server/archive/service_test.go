@@ -16,6 +16,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/test/fixtures/knownbug"
 	"outstep/test/fixtures/virtualtime"
 )
 
@@ -243,4 +244,26 @@ func TestRollback_OfADeletionRemovesItsMarkers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A directory whose file system is unmounted looks like an empty archive.
+func TestService_ReportsAnArchiveThatHasVanished(t *testing.T) {
+	var problem string
+	virtualtime.Run(t, func(t *testing.T) {
+		s := startScenario(t, 1)
+		run := &modelRun{modelCluster: newModelCluster(1)}
+		run.run.Uid = 1
+		run.advance()
+		run.recordVersion()
+		s.mutex.Lock()
+		s.runs = []*modelRun{run}
+		s.mutex.Unlock()
+		time.Sleep(maxAge)
+		s.checkCompleteArchive()
+
+		require.NoError(t, s.bucket.use(func() { clear(s.bucket.objects) }))
+		time.Sleep(maxAge)
+		problem = s.services[0].GetStatus().GetProblem()
+	})
+	require.NotEmpty(knownbug.ExpectFailure(t), problem)
 }

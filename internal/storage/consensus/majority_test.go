@@ -9,6 +9,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/raftlog"
+	"outstep/test/fixtures/knownbug"
 )
 
 // requireWaiting requires that nothing is committed, that no log gets an epoch, and that some replica gives reason.
@@ -125,16 +126,19 @@ func TestARecoveryCoversOneLossAndOnlyWhileItsSourceIsPresent(t *testing.T) {
 	group.requireWaiting("leaves no majority")
 }
 
-func TestARecoveryOutlastsADelayedMessageOfALostLeader(t *testing.T) {
-	group := startScriptedGroup(t, 1, 2, 3)
+// recoverBeforeDelayedMessages cuts node 3 off during runWithoutSurvivor, erases the others, and recovers from node 3.
+// It then delivers the messages that they had sent to it.
+func (group *scriptedGroup) recoverBeforeDelayedMessages(runWithoutSurvivor func()) {
 	var delayed []*pb.ReplicaMessage
 	group.isDropped = func(message *pb.ReplicaMessage) bool {
-		if message.From == 1 && message.To == 3 {
+		if message.To == 3 && group.replicas[message.From].isLeading() {
 			delayed = append(delayed, message)
 		}
 		return message.From == 3 || message.To == 3
 	}
+	runWithoutSurvivor()
 	group.runTicks(ticksPerSecond / 2)
+	require.NotEmpty(group.t, delayed)
 	group.cutLinks([2]uint64{1, 3}, [2]uint64{2, 3})
 	group.startEmpty(1, 2)
 	group.acceptLoss(3)
@@ -143,7 +147,22 @@ func TestARecoveryOutlastsADelayedMessageOfALostLeader(t *testing.T) {
 	}
 	group.runTicks(1)
 	group.cutLinks()
+}
+
+func TestARecoveryOutlastsADelayedMessageOfALostLeader(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.recoverBeforeDelayedMessages(func() {})
 	group.requireSettled()
+}
+
+func TestARecoveryOutlastsADelayedMessageOfATermThatTheSurvivorMissed(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.recoverBeforeDelayedMessages(func() {
+		group.replicas[1].Drain()
+		require.True(t, group.runUntil(ticksPerSecond, group.replicas[2].isLeading))
+	})
+	clear(group.appliedTerms) // The recovery gives up the entries of that term.
+	require.True(knownbug.ExpectFailure(t), group.runUntil(30*ticksPerSecond, group.isSettled))
 }
 
 func TestARecoveryEndsIfTheLostLeaderContinuesItsTerm(t *testing.T) {
