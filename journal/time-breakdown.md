@@ -86,4 +86,35 @@ With 4,000 workers of 13 slots on the same machines, three shards and calls of 1
 | Defaults at f222093f, with admission control fixed, 2 minutes, unchecked | 17,600: 35,000 at first, and 8,400 in the worst 10 s | 96% | The loop. These were other machines, four of them for workers, and the coordinator's host withheld 19% of its time. |
 
 No test on one machine had shown the first of these. **What stands in the way is the single scheduling loop:** it needs 34 to 55 µs a step here, and 50,000 calls/s
-with slack allow 12. [Many active runs](many-active-runs.md) has its profile and the design for several loops.
+with slack allow 12. [Many active runs](many-active-runs.md) has its profile, and [rounds](rounds.md) the change that reached that rate.
+
+## After rounds
+
+Commit 4557187d ran the whole job once more by the same method, on other machines, whose hosts withheld less CPU time. So the two wall times do not compare the commits.
+All 100,020,000 records equal lockstep, and no call was repeated.
+
+| | Measured |
+| --- | --- |
+| **Wall time** | **2,330.4 s, which is 1.17 times the limit of 1,992.2 s** |
+| Submission, before that | 0.14 s |
+| Steps | Each tenth had 41,500 to 44,500 calls/s, against a limit of 50,200. |
+| Slots finished | Half at 2,330.19 s, 90% at 2,330.23 s, and the run at 2,330.41 s. **The tail is under 0.2 s.** |
+| Check of all records, afterwards | 152.6 s on one machine |
+| One call | Median 16.0 ms, slowest 1% above 108.9 ms |
+| A slot's time | 85.5% the model's nominal latency; 9.4% further time within calls; 4.9% between calls; 0.2% waiting for limits; under 0.05% for dependencies |
+| The leader's machine | 41% computing; 34% in the kernel and interrupts, sending 60 MB/s; 0.5% waiting for the disk; 24% idle. The scheduling loop was 86% busy. |
+| A follower's machine | 7% to 9% computing; 6% to 7% in the kernel; 1% waiting for the disk; 82% to 84% idle, waiting for entries |
+| A workers' machine | 36% to 44% computing; 30% to 33% in the kernel; no disk; 18% to 33% idle, waiting for the model; up to 5% withheld |
+| Why the last ones were last | The tail is about one longest call of 160 ms. The last calls were not traced. |
+
+The loss is 3.4 ms a call, in the same two places as before.
+
+On one 32-core machine, three alternating pairs compared the release 14321e1b with 81e6a4a2. The host withheld CPU time from the first two pairs.
+
+| | 14321e1b | 81e6a4a2 |
+| --- | --- | --- |
+| `festival.yaml --steps 30 --time-scale 0.02 --workers 1000 --slots 1`, wall time, s | 29.13, 26.24, 24.15 | 27.78, 23.82, 23.67 |
+| `town.yaml --steps 60 --time-scale 0 --workers 8 --slots 256`, steps/s | 91,459, 107,022, 115,334 | 101,930, 104,180, 108,110 |
+| Its servers' CPU time, µs a step | 56.1, 44.6, 43.1 | 47.9, 47.2, 47.4 |
+
+So the main job's town is no slower, but **in the quiet pair the highest rate is 6% lower**, and the servers need 10% more CPU time.
